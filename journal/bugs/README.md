@@ -87,6 +87,7 @@ These have no fix, and are in the [failure model](../../docs/guarantees.md#failu
 - [A get can evict last copies before its node has any sign of their holder's loss](store-get-before-any-sign-of-a-loss-evicts.md)
 
 ### Members
+- [Every ProxyStore read failed once enough machines had vanished](members-old-losses-failed-proxystore.md)
 - [A seed that restarts behind a cut without its memory founds a new cluster](members-restart-together-in-a-cut.md)
 - [A node that restarts behind a firewall that sends resets answers alone](members-restart-behind-a-resetting-firewall.md)
 - [A seed that restarts with other seeds, and without its file of lives, splits its cluster](members-seed-with-new-options-and-no-file.md)

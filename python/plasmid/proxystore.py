@@ -255,8 +255,8 @@ def _doubts_of(store: plasmid.Store) -> list[plasmid.Error]:
         return [error]
     return [
         plasmid.NodeUnreachable(
-            f"{store.node} reaches too few members, so an eviction may go unheard; "
-            "try again, or `plasmid remove` the nodes that will not return"
+            f"{store.node} reaches neither the catalog nor all members, so an eviction may go "
+            "unheard; try again"
         )
     ]
 

@@ -81,7 +81,7 @@ void Enrolment::leave(bool has_drained) {
 void Enrolment::flush() {
   if (has_left_) return;
   const Time now = context_.now;
-  membership_.set_catalog_away(client_.away_since() != kNever);
+  membership_.set_catalog_away_since(client_.away_since());
   if (check_at_ <= now) {
     check_at_ = kNever;
     obstacle_ == Obstacle::kTaken ? join() : report_absences();

@@ -16,7 +16,8 @@ PeerList::PeerList(std::span<const char> items) {
     const std::size_t tab = std::min(line.rfind('\t'), line.size());
     const std::string& name = names.emplace_back(line.substr(0, tab));
     if (standing != wire::Standing::kGone) present.push_back(name);
-    if (standing == wire::Standing::kUp) up.push_back(name);
+    if (standing == wire::Standing::kJoining) has_joined = false;
+    if (standing == wire::Standing::kUp || !has_joined) up.push_back(name);
     const Result<Address> address = os::resolve(line.erase(0, tab + 1));
     if (!address) continue;
     addresses.emplace(name, *address);

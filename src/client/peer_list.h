@@ -17,6 +17,7 @@ struct PeerList {
   std::vector<std::string> names;    // Those that are gone too.
   std::vector<std::string> present;  // Those that are not gone.
   std::vector<std::string> up;       // Neither gone, down nor draining.
+  bool has_joined = true;            // Or else the node knows only itself so far.
   std::map<std::string, Address, std::less<>> addresses;
   std::map<Address, std::string> first_names;
 };

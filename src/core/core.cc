@@ -430,7 +430,6 @@ std::vector<std::pair<std::string_view, std::uint64_t>> Core::stats() const {
           {"bad_blocks", context_.errors.bad_blocks},
           {"detached_objects", jobs_->detached_objects()},
           {"encrypts", context_.settings.encrypts ? 1 : 0},
-          {"members_unsettled", count_unsettled(transfer_.roster().view())},
           {"members_up", transfer_.roster().nodes().size() - transfer_.roster().closed()},
           {"silent_subjects", membership().silent_subjects()},
           {"out_of_touch", membership().is_long_out_of_touch() ? 1 : 0},

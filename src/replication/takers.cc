@@ -133,7 +133,7 @@ bool Takers::is_last_resort(PeerId node) const {
 std::size_t Takers::count() const {
   using membership::Record;
   const auto may_take = [this](const membership::Member& member) {
-    return member.record.address != context_.settings.self && member.counts() &&
+    return member.record.address != context_.settings.self &&
            !member.record.has(Record::kDraining | Record::kGone);
   };
   return std::ranges::count_if(std::views::values(roster_.view().members()), may_take);

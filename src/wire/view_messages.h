@@ -2,7 +2,6 @@
 // docs/membership.md has the rules.
 #pragma once
 
-#include <array>
 #include <cstdint>
 
 #include "plasmid/address.h"
@@ -10,23 +9,6 @@
 #include "wire/route.h"
 
 namespace plasmid::wire {
-
-// Some members, as a Bloom filter of their Member::hash.
-struct MemberSet {
-  static MemberSet of(std::uint64_t hash) {
-    const auto bit = [hash](unsigned at) { return std::uint64_t{1} << ((hash >> at) % 64); };
-    return {{bit(8) | bit(16), bit(24) | bit(32)}};
-  }
-  static MemberSet all() { return {{UINT64_MAX, UINT64_MAX}}; }
-
-  MemberSet operator|(const MemberSet& other) const {
-    return {{bits[0] | other.bits[0], bits[1] | other.bits[1]}};
-  }
-  bool may_have(std::uint64_t hash) const { return (*this | of(hash)) == *this; }
-  bool operator==(const MemberSet&) const = default;
-
-  std::array<std::uint64_t, 2> bits{};
-};
 
 // What is said of one address. Of two records, the one with the higher term stands, then the one
 // with more lapses, and then the one with the higher counter.
@@ -41,29 +23,17 @@ struct MemberRecord {
   // It drains after SIGTERM, and will not resume. In a fresh tombstone: that is its own word.
   static constexpr std::uint8_t kStopping = 128;
 
-  // Claims: what it may be the only one to have. See cluster/membership/absences.h.
-  static constexpr std::uint8_t kSoleObjects = 1;   // Detached ones, with one copy.
-  static constexpr std::uint8_t kSoleDatasets = 2;  // With one copy.
-  static constexpr std::uint8_t kMadeDo = 4;        // Anything: it has lacked a second member.
-  static constexpr std::uint8_t kDrained = 8;       // Nothing, whatever else it claims.
-  static constexpr std::uint8_t kReplaced = 16;     // And others have as many copies as are wanted.
-  static constexpr std::uint8_t kHeir = 32;         // Records that it may drop while it lives.
-
   std::uint64_t incarnation = 0;  // Zero only in a fixed roster.
   std::uint32_t term = 0;         // These two are the catalog's. See Life.
   std::uint32_t lapses = 0;
-  MemberSet holders{};        // Of the objects with several copies that it has been the steward of.
   std::uint32_t counter = 0;  // Only the member itself raises it.
-  std::uint32_t stamp = 0;    // Orders accusations and tombstones, so that all forget the same.
-  // Of a silent or ended life: the others lack nothing of the jobs with at least this stamp.
-  std::uint32_t settled_from = UINT32_MAX;
-  std::uint32_t has_crashed = 0;  // It hung up on a neighbour, and then nothing listened there.
+  std::uint32_t stamp = 0;    // Orders the retired and the ended, so that all forget the same.
   Address address{};
   Rack rack{};
   std::uint8_t accusers = 0;  // A bit for each ring whose observer finds it silent.
   std::uint8_t room = 0;      // The number of bits in its count of free bytes.
   std::uint8_t flags = 0;
-  std::uint8_t claims = 0;
+  std::uint8_t unused = 0;
 
   bool has(std::uint8_t flag) const { return (flags & flag) != 0; }
   bool is_retired() const { return lapses % 2 == 1; }

@@ -22,7 +22,7 @@ inline constexpr std::size_t kLargestWorkerMessage = (kMostObjects + 1) * sizeof
 // The most nodes that one request may name. Each costs a connection, and is remembered for good.
 inline constexpr std::size_t kMostNodes = 8192;
 
-enum class Standing : char { kUp = 'u', kDraining = 'r', kDown = 'd', kGone = 'g' };
+enum class Standing : char { kUp = 'u', kDraining = 'r', kDown = 'd', kGone = 'g', kJoining = 'j' };
 
 // The node's first message, which brings the descriptor of the store. Items: the
 // node's name, then a line for each member: its Standing, its name, a tab, and its address in

@@ -112,12 +112,8 @@ class RelayedTestbed(Testbed):
         """For a test that counts connections: a node that has just started may be dialed twice.
 
         That happens if its Answer takes longer to arrive than the node had been listening. Its
-        peers may also have probed it while it moved behind its relay, which no test counts. That
-        restart is audited too, over connections that are broken here.
+        peers may also have probed it while it moved behind its relay, which no test counts.
         """
-        for node in self.nodes:
-            with plasmid.connect(node.socket) as store:
-                wait_until(lambda: store.stats()["members_unsettled"] == 0, "the audit is over")
         self.relays.break_connections()
         time.sleep(TIMEOUT / 2)
         for wires in self.wires:

@@ -189,7 +189,9 @@ Result<> check_copies(const Session& session, std::uint32_t copies) {
   const std::shared_ptr<const PeerList> members = session.peers();
   const std::vector<std::string>& peers = members->names;
   const std::size_t others = peers.size() - std::ranges::count(peers, session.node());
-  const std::size_t most = std::min<std::size_t>(others + 1, wire::kMostCopies);
+  const std::size_t most = members->has_joined
+                               ? std::min<std::size_t>(others + 1, wire::kMostCopies)
+                               : wire::kMostCopies;
   if (copies >= 1 && copies <= most) return {};
   if (copies > 1 && others == 0) {
     return fail(

@@ -54,7 +54,7 @@ bool Roster::is_absent(const Address& node) const {
 bool Roster::has_no_second_member(const Address& draining) const {
   int staying = context_.draining ? 0 : 1;
   for (const auto& [address, member] : view().members()) {
-    if (address == context_.settings.self || !member.counts()) continue;
+    if (address == context_.settings.self) continue;
     const bool leaves =
         member.record.has(membership::Record::kDraining | membership::Record::kGone);
     if (!leaves && address != draining && ++staying == 2) return false;
@@ -79,31 +79,15 @@ Roster::News Roster::flush(std::uint64_t free_bytes) {
   return news;
 }
 
-std::uint64_t Roster::lives_if_current() const {
-  const bool has_just_healed = healed_at_ > context_.now - context_.length_of(kBriefly);
-  return membership_.is_caught_up() && !has_just_healed ? lives() : 0;
-}
-
-bool Roster::awaits_audit() const {
-  return std::ranges::any_of(view().members(), [this](const auto& entry) {
-    const Member& member = entry.second;
-    return member.state() == State::kDown && member.record.settled_from == UINT32_MAX &&
-           member.absent_since > context_.now - context_.length_of(kReportWithin);
-  });
-}
-
 void Roster::count_everyone() {
-  if (view().returned_at() > healed_at_ + context_.length_of(2 * kAskAfter))
-    healed_at_ = view().returned_at();
   everyone_.assign({context_.settings.self});
-  lives_ = present_lives_ = 0;
+  present_lives_ = 0;
   for (const auto& [address, member] : view().members()) {
-    if (!member.may_answer()) continue;
+    if (member.is_absent()) continue;
     if (address != context_.settings.self) everyone_.push_back(address);
     if (!member.is_heard_of() || context_.settings.has_fixed_roster) continue;
     const std::array life{member.hash, member.record.incarnation};
     present_lives_ ^= checksum_of(bytes_of(life));
-    if (member.state() != State::kSuspect) lives_ ^= checksum_of(bytes_of(life));
   }
   std::ranges::sort(everyone_);
 }

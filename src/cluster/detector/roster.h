@@ -31,9 +31,6 @@ class Roster final : private membership::ViewLinks {
   bool on_message(PeerId link, const wire::Message& message) {
     return membership_.on_message(view_link(link), message);
   }
-  void on_hang_up(PeerId link) {
-    if (is_view_link(link)) membership_.on_hang_up(view_link(link));
-  }
   void on_reset(PeerId link, Cause cause) {
     if (cause == Cause::kNoDescriptors) membership_.fall_behind();
     membership_.on_reset(view_link(link), cause == Cause::kRefused);
@@ -43,17 +40,10 @@ class Roster final : private membership::ViewLinks {
   // are down or draining, and each part is in order of address.
   std::span<const Address> nodes() const { return nodes_; }
   std::size_t closed() const { return closed_; }
-  // All that may hold something and are not absent, by address.
+  // All that are not absent, by address.
   const std::vector<Address>& everyone() const { return everyone_; }
-  // Digests of their lives. The first leaves out suspects, and so agrees as soon as gossip has
-  // spread. Neither is zero.
-  std::uint64_t lives() const { return lives_ | 1U; }
+  // A digest of their lives, which is not zero.
   std::uint64_t present_lives() const { return present_lives_ | 1U; }
-  // lives(), for an answer to a listing. Zero while news of frees and ends that this node has
-  // missed may be on its way.
-  std::uint64_t lives_if_current() const;
-  // A member has only just been found down, and is not settled yet.
-  bool awaits_audit() const;
   // The members, with their racks and states, for choosing where a copy goes.
   const Ring& ring() const { return ring_; }
   // The node's owners begin with different partners, since each may place only one object.
@@ -95,14 +85,12 @@ class Roster final : private membership::ViewLinks {
   membership::Membership membership_;
   std::vector<Address> nodes_;
   std::vector<Address> everyone_;
-  std::uint64_t lives_ = 0;
   std::uint64_t present_lives_ = 0;
   std::size_t closed_ = 0;
   std::size_t gone_ = 0;
   Ring ring_;
   std::uint32_t first_partner_ = 0;
   std::uint64_t version_ = 0;
-  Time healed_at_ = Time::min();  // Members that keep coming back move it only now and then.
   Time refresh_at_ = kNever;
   Time refreshed_at_ = Time::min();
   std::unique_ptr<Shares> shares_;

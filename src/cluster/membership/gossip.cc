@@ -16,8 +16,7 @@ void Gossip::take(const Record& record, Source source) {
   if (record.has(Record::kGone)) return tombstones_.push_back({record, source});
   // Accusations add up, and the sum is news to each of their sources.
   const Member* member = view_.find(record.address);
-  const bool is_sum = member != nullptr && (member->record.accusers != record.accusers ||
-                                            member->record.stamp != record.stamp);
+  const bool is_sum = member != nullptr && member->record.accusers != record.accusers;
   changed_[record.address] = is_sum ? Source{} : source;
 }
 

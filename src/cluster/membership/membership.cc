@@ -98,30 +98,6 @@ std::vector<Address> Membership::subjects_down() const {
   return down;
 }
 
-void Membership::set_claim(std::uint8_t claim, bool is_made) {
-  claims_ = is_made ? claims_ | claim : claims_ & ~claim;
-  must_speak_ = true;
-  speak_for_self();
-  gossip_.send_news();
-}
-
-// As in View::take_stand_ins().
-void Membership::say_copies_went() {
-  if (is_alone()) return;
-  bury(options_.self, (options_.incarnation ^ (std::uint64_t{1} << 63U)) + ++stand_ins_);
-  gossip_.send_news();
-}
-
-void Membership::claim_holder(const Address& holder) {
-  const auto more = holders_ | wire::MemberSet::of(checksum_of(bytes_of(holder)));
-  if (!options_.is_fixed && std::exchange(holders_, more) != more) set_claim(0, true);
-}
-
-void Membership::say(std::span<const Record> records) {
-  for (const Record& record : records) gossip_.say(record);
-  gossip_.send_news();
-}
-
 void Membership::remove(const Address& address) {
   if (const Member* member = view_.find(address)) bury(address, member->record.incarnation);
 }
@@ -141,30 +117,28 @@ void Membership::note_contact() {
 
 // A firewall can refuse dials too, so a refusal shows that a member has stopped only to a node that
 // reaches the catalog.
-std::vector<Address> Membership::missing() const {
-  std::vector<Address> silent = observer_.silent(!is_catalog_away_);
-  std::erase_if(silent, [this](const Address& address) {
+bool Membership::have_all_others_stopped() const {
+  const auto is_former = [this](const Address& address) {
     const Member* member = view_.find(address);
     return member == nullptr || member->state() == State::kGone || member->is_retired();
-  });
-  return silent;
+  };
+  return !observer_.hears_anybody() &&
+         std::ranges::all_of(observer_.silent(catalog_away_since_ == kNever), is_former);
+}
+
+// Any member that went with the catalog may be on its side of a cut, and may free objects there.
+bool Membership::is_long_out_of_touch() const {
+  if (catalog_away_since_ == kNever) return false;
+  const auto went_with_it = [this](const auto& entry) {
+    return entry.second.state() == State::kDown &&
+           entry.second.absent_since > catalog_away_since_ - options_.timeout;
+  };
+  return is_silent_for(kGiveUpAfter + kBriefly) ||
+         std::ranges::any_of(view_.members(), went_with_it);
 }
 
 Time Membership::woke_at() const {
   return ticker_.deadline() < now_ - ticks_length(options_.timeout, kDownAfter) ? now_ : woke_at_;
-}
-
-Error Membership::not_caught_up() const {
-  constexpr std::size_t kMostNamed = 8;
-  std::vector<Address> missing = this->missing();
-  std::string text = options_.self.to_string() + " cannot answer for the cluster, since it has " +
-                     (has_joined() ? "been out of touch" : "not joined it yet");
-  for (std::size_t i = 0; i < std::min(missing.size(), kMostNamed); ++i)
-    text += (i == 0 ? "; it has no answer from " : ", ") + missing[i].to_string();
-  if (missing.size() > kMostNamed)
-    text += " and " + std::to_string(missing.size() - kMostNamed) + " more";
-  text += has_joined() ? "; try again" : "; check that the catalog in its --join runs";
-  return {ErrorCode::kNodeUnreachable, text};
 }
 
 void Membership::bury(const Address& address, std::uint64_t incarnation, std::uint8_t flags) {
@@ -183,7 +157,6 @@ bool Membership::on_message(const ViewLink& link, const wire::Message& message) 
   }
   if (!link.is_dialed && !callers_.contains(link.peer)) return false;
   note_contact();
-  hang_ups_.erase(link.peer);
   const wire::Cases cases{
       [&](const wire::Heartbeat& heartbeat) {
         if (link.is_dialed) return false;
@@ -211,34 +184,9 @@ bool Membership::on_message(const ViewLink& link, const wire::Message& message) 
       message, cases);
 }
 
-// A dying process resets the links that have unread heartbeats, so only its subjects may see it
-// hang up. They do not dial it otherwise.
-void Membership::follow_hang_ups() {
-  std::erase_if(hang_ups_, [this](const auto& entry) {
-    return entry.second.second < now_ - ticks_length(options_.timeout, kDownAfter);
-  });
-  for (const auto& [address, hang_up] : hang_ups_) {
-    const Member* member = view_.find(address);
-    if (member != nullptr && member->record.accusers != 0 && member->record.has_crashed == 0)
-      look_for(address);
-  }
-}
-
-void Membership::on_hang_up(const ViewLink& link) {
-  const Member* member = view_.find(link.peer);
-  if (member != nullptr && !member->is_absent() && !member->is_suspect())
-    hang_ups_[link.peer] = {member->record.incarnation, now_};
-}
-
 void Membership::on_reset(const ViewLink& link, bool is_vacant) {
   gossip_.on_closed(link);
   if (is_vacant) view_.note_accounted_for(link.peer);
-  if (const auto hang_up = hang_ups_.find(link.peer); is_vacant && hang_up != hang_ups_.end()) {
-    const Member* member = view_.find(link.peer);
-    Record record = member == nullptr ? Record{} : member->record;
-    record.has_crashed = 1;
-    if (record.incarnation != 0 && record.incarnation == hang_up->second.first) gossip_.say(record);
-  }
   link.is_dialed ? observer_.on_reset(link.peer, is_vacant)
                  : static_cast<void>(callers_.erase(link.peer));
 }
@@ -265,8 +213,6 @@ void Membership::speak_for_self() {
                                          (silent_owner_for_ > 0 ? Record::kSilentOwner : 0) |
                                          (congested_until_ > now_ ? Record::kCongested : 0))};
   if (is_stopping_) own.flags |= Record::kStopping;
-  own.claims = claims_;
-  own.holders = holders_;
   if (own == known.record) return;
   own.counter = counter_ = std::max(counter_, known.record.counter) + 1;
   gossip_.say(own);
@@ -335,8 +281,7 @@ void Membership::tick(Duration lateness) {
   if (ticks_ % kTellRoomEvery == 0) room_ = rough(free_bytes_);
   if (counts) view_.tick();
   observer_.tick(is_heartbeat, counts);
-  if (!observer_.hears_anybody() && missing().empty()) current_at_ = now_;
-  follow_hang_ups();
+  if (have_all_others_stopped()) current_at_ = now_;
   for (auto next = callers_.begin(); counts && next != callers_.end();) {
     const ViewLink link{next->first, false};
     if (++(next++)->second <= kTicksPerTimeout) continue;
@@ -355,9 +300,6 @@ Set<Address> Membership::flush() {
   woke_at_ = woke_at();
   if (const Time due = ticker_.deadline(); ticker_.take_tick(now_)) tick(now_ - due);
   speak_for_self();
-  for (const Record& stand_in : view_.take_stand_ins()) {
-    if (!view_.is_gone(stand_in.address, stand_in.incarnation)) gossip_.say(stand_in);
-  }
   if (view_.has_changed() && has_joined_ && !options_.is_fixed) observer_.on_changed();
   if (has_joined_ && !options_.is_fixed) observer_.flush();
   gossip_.set_spacing(gossip_spacing(options_.timeout) * (is_behind() ? kSlowerIfBehind : 1));

@@ -12,9 +12,7 @@
 #include <span>
 #include <vector>
 
-#include "cluster/membership/absences.h"
 #include "cluster/membership/observer.h"
-#include "plasmid/error.h"
 #include "wire/member_messages.h"
 
 namespace plasmid::membership {
@@ -42,19 +40,12 @@ class Membership {
   void learn(const wire::Life& life);
   // The catalog has admitted this node, and has told it of all members.
   void note_joined(bool is_cluster_of_one);
-  void set_catalog_away(bool is_away) { is_catalog_away_ = is_away; }
+  void set_catalog_away_since(Time since) { catalog_away_since_ = since; }
   // What this node says of itself.
   void set_draining(bool is_draining) {
     must_speak_ = std::exchange(is_draining_, is_draining) != is_draining || must_speak_;
   }
   void say_it_stops() { must_speak_ = is_stopping_ = true; }
-  // These six are for absences.h. The first four tell the neighbours at once.
-  void say_copies_went();
-  void claim_holder(const Address& holder);
-  void set_claim(std::uint8_t claim, bool is_made);
-  void say(std::span<const Record> records);
-  bool has_claimed(std::uint8_t claim) const { return (claims_ & claim) == claim; }
-  void note_job(std::uint32_t stamp) { view_.note_job(stamp); }
   // Dials an address once, out of turn.
   void look_for(const Address& address) {
     if (!options_.is_fixed) observer_.dial_once(address);
@@ -78,8 +69,6 @@ class Membership {
 
   // False if the link must be reset, as for a breach of the protocol.
   [[nodiscard]] bool on_message(const ViewLink& link, const wire::Message& message);
-  // The far end has closed the link, which no firewall does. on_reset() follows.
-  void on_hang_up(const ViewLink& link);
   // The link broke, or its dial failed. `is_vacant`: nothing listens there.
   void on_reset(const ViewLink& link, bool is_vacant = false);
 
@@ -91,8 +80,7 @@ class Membership {
   Time deadline() const;
 
   const View& view() const { return view_; }
-  bool counts(const Member& member) const { return member.counts(); }
-  // Those that count, this node among them, by address. Empty if it is in no cluster.
+  // All but the retired, this node among them, by address. Empty if it is in no cluster.
   std::vector<Member> members() const;
   // Whether the view is no older than that, as far as any can be. Over slow links it never is.
   bool is_current_at(Time since) const;
@@ -119,14 +107,10 @@ class Membership {
   Time lapsed_at() const { return is_silent_for(kDownAfter) ? now_ : lapsed_at_; }
   // The members that it observes, and has down.
   std::vector<Address> subjects_down() const;
-  // Or it may be on the smaller side of a cut.
-  bool is_long_out_of_touch() const {
-    return is_silent_for(kGiveUpAfter + kBriefly) || may_be_outnumbered(view_);
-  }
+  // It may be missing frees: the catalog is away, and some member has gone silent with it.
+  bool is_long_out_of_touch() const;
   // When this node last resumed from a pause so long that others may have passed it over.
   Time woke_at() const;
-  // For a call that has waited in vain for this node to catch up.
-  Error not_caught_up() const;
   bool is_behind() const { return behind_for_ > 0; }
   // A node of a large cluster is *starved* while its ticks keep coming late. Its peers may then be
   // as short of CPU as it is, so three of its ticks in four do not count against a slow answer or
@@ -158,8 +142,7 @@ class Membership {
     return has_joined_ && !was_alone_ && current_at_ < now_ - ticks_length(options_.timeout, ticks);
   }
   void note_contact();
-  std::vector<Address> missing() const;
-  void follow_hang_ups();
+  bool have_all_others_stopped() const;
   void bury(const Address& address, std::uint64_t incarnation, std::uint8_t flags = Record::kGone);
   void note_lateness(Duration lateness);
   void say_it_is_slow();
@@ -194,7 +177,7 @@ class Membership {
   bool has_joined_ = options_.is_fixed;
   bool is_cluster_of_one_ = options_.is_fixed;
   bool is_displaced_ = false;
-  bool is_catalog_away_ = false;
+  Time catalog_away_since_ = kNever;
   bool was_alone_ = true;  // At the last look. It has no ticks then.
   Time current_at_ = Time::min();
   Time lapsed_at_ = Time::min();
@@ -204,10 +187,6 @@ class Membership {
   bool must_speak_ = true;  // Its own record in the view may be out of date.
   std::uint64_t free_bytes_ = 0;
   std::uint8_t room_ = 0;  // As in a record.
-  std::uint8_t claims_ = 0;
-  wire::MemberSet holders_;
-  std::uint64_t stand_ins_ = 0;
-  std::map<Address, std::pair<std::uint64_t, Time>> hang_ups_;  // Which life did, and when.
   std::uint32_t counter_ = 0;
 };
 

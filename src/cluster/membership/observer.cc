@@ -237,7 +237,6 @@ void Observer::count_silence(const Address& address, Watch& watch) {
   if (watch.owed_for < patience || member->state() >= State::kDown) return;
   if ((watch.rings & ~record.accusers) == 0 || member->is_suspect()) return;
   record.accusers |= watch.rings;
-  record.stamp = view_.next_stamp();
   gossip_.say(record);
 }
 

@@ -14,16 +14,7 @@ std::uint64_t hash_of(const Address& address) { return checksum_of(bytes_of(addr
 // After the first three, any total order would do.
 auto rank_of(const Record& record) {
   return std::tuple(record.term, record.lapses, record.counter, record.incarnation,
-                    record.flags & ~Record::kDown, record.rack, record.room, record.claims,
-                    record.holders.bits);
-}
-
-// A life that ended while it was silent may have saved more than it could tell.
-void inherit(Record& tombstone, const Record& life) {
-  const bool may_have_run_on =
-      has_majority(life) && life.has_crashed == 0 && (life.claims & Record::kDrained) == 0;
-  tombstone.holders = may_have_run_on ? wire::MemberSet::all() : tombstone.holders | life.holders;
-  tombstone.claims |= life.claims;
+                    record.flags & ~Record::kDown, record.rack, record.room);
 }
 
 }  // namespace
@@ -62,10 +53,10 @@ Member& View::member_at(const Address& address) {
 // the other side of a partition has concluded.
 View::News View::merge(Record record) {
   record.accusers &= (1U << kRings) - 1;
-  record.has_crashed &= 1U;
+  record.unused = 0;
   last_stamp_ = std::max(last_stamp_, record.stamp);
   if (record.has(Record::kGone)) return bury(record);
-  if (is_gone(record.address, record.incarnation)) return add_to_tombstone(record);
+  if (is_gone(record.address, record.incarnation)) return News::kNone;
   const Member* known = find(record.address);
   const Record old = known == nullptr ? Record{} : known->record;
   if (old.has(Record::kGone) ? record.incarnation == 0 || record.term < old.term
@@ -76,47 +67,26 @@ View::News View::merge(Record record) {
   record.flags &= ~Record::kDown;
   if (known != nullptr && rank_of(record) == rank_of(old)) {
     record.accusers |= old.accusers;
-    record.has_crashed |= old.has_crashed;
     record.stamp = std::max(record.stamp, old.stamp);
-    record.settled_from = std::min(record.settled_from, old.settled_from);
     record.flags = old.flags;
     if (record == old) return News::kNone;
   }
   if (is_first && has_majority(record)) record.flags |= Record::kDown;
-  const bool falls =
-      job_stamp_ != 0 && old.incarnation != 0 && !has_majority(old) && has_majority(record);
-  if (falls && record.settled_from == UINT32_MAX)
-    record.stamp = std::max(record.stamp, job_stamp_ + 1);
   replace(member_at(record.address), record);
   refile(record.address);
   forget_oldest();
   const bool is_minor = known != nullptr && record.incarnation == old.incarnation &&
                         record.lapses == old.lapses && record.accusers == old.accusers &&
-                        record.flags == old.flags && record.claims == old.claims &&
-                        record.settled_from == old.settled_from && record.holders == old.holders &&
-                        record.has_crashed == old.has_crashed;
+                        record.flags == old.flags;
   return is_minor ? News::kMinor : News::kMajor;
 }
 
-Record View::tombstone_of(const Life& life, const Tombstone& kept) const {
-  const auto unsettled = unsettled_.find(life);
-  if (unsettled != unsettled_.end()) return unsettled->second;
+Record View::tombstone_of(const Life& life, const Tombstone& kept) {
   return {.incarnation = life.second,
           .term = kept.term,
           .stamp = kept.stamp,
-          .settled_from = 0,
           .address = life.first,
           .flags = Record::kGone};
-}
-
-// A successor buries a life without knowing what that had claimed.
-View::News View::add_to_tombstone(const Record& record) {
-  const auto unsettled = unsettled_.find({record.address, record.incarnation});
-  if (unsettled == unsettled_.end()) return News::kNone;
-  Record tombstone = unsettled->second;
-  inherit(tombstone, record);
-  bury(tombstone);
-  return News::kNone;
 }
 
 View::News View::bury(const Record& tombstone) {
@@ -130,24 +100,10 @@ View::News View::bury(const Record& tombstone) {
   if (member.record.incarnation == kept.incarnation)
     kept.term = std::max(kept.term, member.record.term);
   entry->second = {kept.stamp, kept.term};
-  kept.settled_from = std::min(tombstone.settled_from, is_new ? UINT32_MAX : before.settled_from);
-  if (member.record.incarnation == kept.incarnation)
-    kept.settled_from = std::min(kept.settled_from, member.record.settled_from);
-  if (kept.incarnation == 0) kept.settled_from = 0;
-  inherit(kept, tombstone);
-  if (member.record.incarnation == kept.incarnation) inherit(kept, member.record);
-  if (kept.settled_from == 0) {
-    kept.holders = {};
-    kept.claims = 0;
-  }
-  kept.settled_from == 0 ? void(unsettled_.erase(entry->first))
-                         : void(unsettled_[entry->first] = kept);
   const bool is_news = is_new || kept != before;
   if (!is_new) account(before, false);
   account(kept, true);
-  if (is_new || kept.settled_from != before.settled_from || kept.holders != before.holders ||
-      kept.claims != before.claims)
-    changed_.insert(address);
+  if (is_new) changed_.insert(address);
   if (is_new && tombstone.has(Record::kStopping)) member.handed_on_at = member.drained_at = now_;
   if (tombstone.has(Record::kStopping) && member.record.incarnation == kept.incarnation)
     member.stopping_since = std::min(member.stopping_since, now_);
@@ -169,7 +125,6 @@ void View::replace(Member& member, const Record& record) {
   const bool is_same_life = before.record.incarnation == record.incarnation;
   if (before.record.has(Record::kDraining) && (!is_same_life || record.has(Record::kGone)))
     member.handed_on_at = member.drained_at = now_;
-  if (!is_same_life) note_displaced(before.record, record);
   if (before.record.term != 0 && before.record.term < record.term &&
       !before.record.has(Record::kGone))
     succeeded_.insert(record.address);
@@ -186,16 +141,12 @@ void View::replace(Member& member, const Record& record) {
   }
   if (is_counted) suspected_for_.try_emplace(record.address, 0);
   if (member.is_absent() && !before.is_absent()) member.absent_since = now_;
-  if (is_same_life && before.is_absent() && !member.is_absent()) returned_at_ = now_;
   if (!member.is_absent() && before.is_absent() && before.is_heard_of() &&
       could_own(record.incarnation, OwnerId{before.record.incarnation})) {
     member.returned_at = now_;
   }
   if (!is_same_life && !member.is_absent() && before.is_heard_of()) member.restarted_at = now_;
-  if (!is_same_life || before.state() != member.state() ||
-      before.record.settled_from != record.settled_from ||
-      (member.is_suspect() && before.record.has_crashed != record.has_crashed) ||
-      before.record.lapses != record.lapses) {
+  if (!is_same_life || before.state() != member.state() || before.record.lapses != record.lapses) {
     changed_.insert(record.address);
   }
 }
@@ -215,18 +166,6 @@ void View::refile(const Address& address) {
   if (misplaced == from.end()) return;
   (is_retired ? retired_ : members_).insert(*misplaced);
   from.erase(misplaced);
-}
-
-void View::note_displaced(const Record& before, const Record& after) {
-  if (before.incarnation == 0 || after.incarnation == 0 || before.has(Record::kGone)) return;
-  if (before.settled_from != 0) {
-    stand_ins_.push_back({.incarnation = ~before.incarnation + (has_majority(before) ? 1 : 0),
-                          .stamp = last_stamp_,
-                          .settled_from = before.settled_from,
-                          .address = before.address,
-                          .flags = Record::kGone});
-    inherit(stand_ins_.back(), before);
-  }
 }
 
 void View::account(const Record& record, bool is_added) {
@@ -249,7 +188,6 @@ void View::forget_oldest() {
     if (is_tombstone) {
       const auto tombstone = tombstones_.find({address, incarnation});
       account(tombstone_of(tombstone->first, tombstone->second), false);
-      unsettled_.erase(tombstone->first);
       tombstones_.erase(tombstone);
     }
     const Member* member = find(address);

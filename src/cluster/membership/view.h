@@ -5,8 +5,6 @@
 #include <array>
 #include <cstdint>
 #include <map>
-#include <optional>
-#include <ranges>
 #include <set>
 #include <tuple>
 #include <utility>
@@ -40,9 +38,6 @@ struct Member {
   bool is_heard_of() const { return record.incarnation != 0; }
   // The catalog has retired it, or given its name away. It is then down too.
   bool is_retired() const { return record.is_retired(); }
-  bool counts() const { return !is_retired(); }
-  bool may_hold_any() const { return true; }
-  bool may_answer() const { return !is_absent(); }
   // Between half of its free bytes and all of them.
   std::uint64_t room() const;
 
@@ -71,13 +66,8 @@ class View {
       : now_(now), most_absent_(most_absent), self_(self) {}
 
   News merge(Record record);
-  // For a new accusation or tombstone.
+  // For a new tombstone.
   std::uint32_t next_stamp() const { return std::max(last_stamp_, last_stamp_ + 1); }
-  // A member that falls silent from now on may have a part in that job, so it gets a later stamp.
-  void note_job(std::uint32_t stamp) {
-    job_stamp_ = std::max(job_stamp_, std::min(stamp, UINT32_MAX - 1));
-    last_stamp_ = std::max(last_stamp_, job_stamp_);
-  }
   // Counts a tick against each suspect.
   void tick();
   void note_accounted_for(const Address& address) {
@@ -96,12 +86,6 @@ class View {
   bool is_gone(const Address& address, std::uint64_t incarnation) const {
     return tombstones_.contains({address, incarnation});
   }
-  auto unsettled_tombstones() const { return std::views::values(unsettled_); }
-  // A displaced life has not ended, but its copies are lacking. So it is stood for by the tombstone
-  // of a life that never ran, which is for the caller to say.
-  std::vector<Record> take_stand_ins() { return std::exchange(stand_ins_, {}); }
-  // When a member that was down last came back.
-  Time returned_at() const { return returned_at_; }
   // Whether the owner ran in an incarnation that is gone, and has not rejoined.
   bool has_ended(const Address& node, OwnerId owner) const;
 
@@ -125,13 +109,11 @@ class View {
     std::uint32_t term = 0;
   };
 
-  Record tombstone_of(const Life& life, const Tombstone& kept) const;
+  static Record tombstone_of(const Life& life, const Tombstone& kept);
   News bury(const Record& tombstone);
-  News add_to_tombstone(const Record& record);
   Member& member_at(const Address& address);
   void replace(Member& member, const Record& record);
   void refile(const Address& address);
-  void note_displaced(const Record& before, const Record& after);
   void account(const Record& record, bool is_added);
   void forget_oldest();
 
@@ -141,15 +123,11 @@ class View {
   Map<Address, Member> members_;
   Map<Address, Member> retired_;
   std::map<Life, Tombstone> tombstones_;
-  std::map<Life, Record> unsettled_;  // Those of them that are not settled for all jobs.
   std::set<Absence> absences_;
   Map<Address, Ticks> suspected_for_;  // Of the suspects that are not yet down.
   Digests digests_{};
   std::uint64_t digest_ = 0;
   std::uint32_t last_stamp_ = 0;
-  std::vector<Record> stand_ins_;
-  Time returned_at_ = Time::min();
-  std::uint32_t job_stamp_ = 0;
   Set<Address> changed_;
   Set<Address> succeeded_;
 };

@@ -102,7 +102,6 @@ void Link::read() {
     used_at_ = os::now();
     unanswered_dial_ = false;
     if (got.count > 0 && answered_at_ == Time::min() && !was_accepted()) answered_at_ = used_at_;
-    if (got.count == 0) core_.transfer().roster().on_hang_up(peer_);
     if (got.count <= 0 || !channel_.report(read)) return host_.on_broken(*this);
     threads_.note_moved(socket_, got.count, reading_.took());
     total += got.count;

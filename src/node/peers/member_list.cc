@@ -22,7 +22,6 @@ wire::Standing standing_of(const membership::Member& member) {
 
 }  // namespace
 
-// Until the node has joined, its --join stands for the members that it does not know.
 std::optional<std::vector<status::Member>> MemberList::take_if_changed() {
   if (std::exchange(version_, core_.roster_version()) == version_) return std::nullopt;
   const membership::Membership& membership = core_.membership();
@@ -42,10 +41,7 @@ std::optional<std::vector<status::Member>> MemberList::take_if_changed() {
   std::ranges::for_each(std::views::values(membership.view().retired()), add);
   if (std::ranges::count(members, self_.address, &status::Member::address) == 0)
     members.push_back(self_);
-  for (const status::Member& seed : membership.has_joined() ? std::span(seeds_).first(0) : seeds_) {
-    if (seed.address != self_.address)
-      members.push_back({seed.name, seed.address, wire::Standing::kGone});
-  }
+  if (!membership.has_joined()) members.front().standing = wire::Standing::kJoining;
   return members;
 }
 

@@ -12,9 +12,8 @@ namespace plasmid {
 
 class MemberList {
  public:
-  // `seeds` are from --join. `core` is not used before the first event.
-  MemberList(status::Member self, std::vector<status::Member> seeds, const Core& core)
-      : self_(std::move(self)), seeds_(std::move(seeds)), core_(core) {}
+  // `core` is not used before the first event.
+  MemberList(status::Member self, const Core& core) : self_(std::move(self)), core_(core) {}
 
   // For a change that the Core has yet to count.
   void invalidate() { version_.reset(); }
@@ -25,7 +24,6 @@ class MemberList {
 
  private:
   const status::Member self_;
-  const std::vector<status::Member> seeds_;
   const Core& core_;
   std::optional<std::uint64_t> version_;  // Of the Core's roster, at the last list.
 };

@@ -185,9 +185,8 @@ constexpr std::array kMetrics{
     Metric{"workers", "Connected workers."},
     Metric{"encrypts", "1 if the node's traffic with other nodes is in TLS."},
     Metric{"members", "Nodes in this one's view that have not left, itself included."},
-    Metric{"members_unsettled", "Silent or ended members whose copies may not be made again."},
     Metric{"members_up", "Members that are neither down nor draining."},
-    Metric{"out_of_touch", "1 if it may be cut off from all other members, or from half of them."},
+    Metric{"out_of_touch", "1 if it is cut off from the catalog, and from some member."},
     Metric{"silent_subjects", "Members that this node observes and has no link to."},
     Metric{"members_suspect", "Members that have fallen silent, and are not yet down."},
     Metric{"members_draining", "Members that take no new primary copies."},
@@ -220,7 +219,7 @@ void count_members(const membership::Membership& cluster, Snapshot& snapshot) {
   using membership::State;
   std::map<State, std::uint64_t> in;
   for (const auto& [address, member] : cluster.view().members()) {
-    if (cluster.counts(member)) ++in[member.state()];
+    ++in[member.state()];
   }
   snapshot.stats.insert(
       snapshot.stats.end(),

@@ -91,7 +91,8 @@ def test_names_follow_their_nodes_when_those_swap_addresses(machines, hosts, how
         wait_until(lambda: driver.nodes()[:2] == list(stores), "both have joined")  # noqa: B023
         for name, store in stores.items():
             [ref] = driver.scatter([b"shard"], [name])
-            assert store.contains(ref) and driver.locations(ref) == [name]
+            assert store.contains(ref)
+            wait_until(lambda r=ref, n=name: driver.locations(r) == [n], "its owner names it")
             driver.free(ref)
         for store, process in zip(stores.values(), processes, strict=True):
             store.close()

@@ -87,8 +87,9 @@ def test_nodes_may_start_before_their_catalog(joining):
     assert early.nodes() == [node.name] and "event=join_pending" in node.log.read_text()
     status = on(node, "status")
     assert status.returncode == 1 and joining.catalog.address in status.stdout
-    with pytest.raises(plasmid.NodeUnreachable):
-        early.put(b"GATTACA", copies=2)
+    for call in (lambda: early.put(b"GATTACA", copies=3), lambda: early.job("run", copies=3)):
+        with pytest.raises(plasmid.NodeUnreachable):
+            call()
     own, second = early.put(b"GATTACA"), joining.start(joining.plan(join=node.name))
     with pytest.raises(plasmid.NodeUnreachable, match="--join"):
         second.get(own)

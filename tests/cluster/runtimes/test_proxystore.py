@@ -16,6 +16,7 @@ import plasmid
 from dask_programs import VALUES, describe
 from faults import TIMEOUT, raises_in_time
 from plasmid.proxystore import Connector
+from plasmid_bench.network import CATALOG
 from support import MIB, frozen, random_buffers, wait_for_view_links, wait_until, wait_until_empty
 
 
@@ -206,13 +207,41 @@ def test_nodes_that_are_cut_off_together_serve_no_evicted_object(start_testbed, 
         evicted, kept = maker.put_batch([b"GATTACA", b"ACGT"])
         reader.get(evicted)
         for index in (3, 4):
-            testbed.separate(index, [0, 1, 2])
+            testbed.separate(index, [0, 1, 2, CATALOG])
         maker.evict(evicted)
         wait_until(lambda: len(store.nodes()) == 2, "it has the others down")
         assert maker.get(kept) == b"ACGT"
         for call, key in ((reader.get, evicted), (reader.evict, kept)):
             with pytest.raises(plasmid.NodeUnreachable):
                 call(key)
+
+
+def test_nodes_that_reach_the_catalog_hear_of_evictions_and_read_on(start_testbed, tmp_path):
+    testbed = start_testbed(5)
+    store = testbed.connect(4)
+    maker, reader = (Connector(testbed.nodes[at].socket, directory=tmp_path) for at in (0, 4))
+    with maker, reader:
+        evicted, kept = maker.put_batch([b"GATTACA", b"ACGT"])
+        reader.get_batch([evicted, kept])
+        for index in (3, 4):
+            testbed.separate(index, [0, 1, 2])
+        wait_until(lambda: len(store.nodes()) == 2, "it has the others down")
+        maker.evict(evicted)
+        time.sleep(TIMEOUT)
+        assert reader.get_batch([evicted, kept]) == [None, b"ACGT"]
+
+
+def test_members_that_vanished_long_ago_fail_no_read(start_cluster, tmp_path):
+    cluster = start_cluster(7, timeout=TIMEOUT)
+    store = cluster.connect(0)
+    with Connector(cluster.nodes[0].socket, directory=tmp_path) as connector:
+        key = connector.put(b"GATTACA")
+        for left in (5, 3, 1):
+            for node in cluster.nodes[left : left + 2]:
+                node.kill() if left > 1 else node.freeze()
+            wait_until(lambda left=left: len(store.nodes()) == left, "they are down")
+            time.sleep(TIMEOUT)
+            assert connector.get(key) == b"GATTACA"
 
 
 def test_an_evict_on_the_smaller_side_of_a_new_cut_raises(start_testbed, tmp_path):
@@ -222,7 +251,7 @@ def test_an_evict_on_the_smaller_side_of_a_new_cut_raises(start_testbed, tmp_pat
     with maker, reader:
         reader.get(key := maker.put(b"GATTACA"))
         for index in (3, 4):
-            testbed.separate(index, [0, 1, 2])
+            testbed.separate(index, [0, 1, 2, CATALOG])
         with pytest.raises(plasmid.NodeUnreachable):
             maker.evict(key)
 

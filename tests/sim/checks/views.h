@@ -18,8 +18,14 @@ class Views {
 
   void on_started(NodeId node, const membership::Membership& membership);
   void on_died(NodeId node) { nodes_[node] = {}; }
-  // What its LivesFile would have: the incarnations with which it has started.
+  // The incarnations with which it has started.
   const std::vector<std::uint64_t>& lives_of(NodeId node) { return lives_[node]; }
+  // Those of them that it can prove to have ended.
+  std::vector<std::uint64_t> proof_of(NodeId node) {
+    return {lives_[node].begin() + std::ssize(unproved_[node]), lives_[node].end()};
+  }
+  void lose_proof(NodeId node) { unproved_[node] = lives_[node]; }
+  bool has_lost_proof(NodeId node) { return !unproved_[node].empty(); }
   std::size_t lives_lost(NodeId node) const {
     const std::size_t lives = lives_.contains(node) ? lives_.at(node).size() : 1;
     return lives - (nodes_[node].membership != nullptr ? 1 : 0) + (was_ever_removed(node) ? 1 : 0);
@@ -71,6 +77,7 @@ class Views {
   std::vector<Node> nodes_;
   std::set<Life> removed_;
   std::map<NodeId, std::vector<std::uint64_t>> lives_;
+  std::map<NodeId, std::vector<std::uint64_t>> unproved_;  // The first of those.
   std::uint64_t false_downs_ = 0;
 };
 

@@ -13,7 +13,7 @@ class CatalogHost::Server final : public Process {
  public:
   explicit Server(CatalogHost& host)
       : Process(host.run_, host.cores_),
-        machine({run_.scenario.timeout, host.retire_after, run_.dice.below(UINT64_MAX)},
+        machine({run_.scenario.timeout, run_.scenario.retire_after, run_.dice.below(UINT64_MAX)},
                 run_.now()),
         host_(host) {
     if (const Result<> loaded = machine.load(host.disk); !loaded)

@@ -32,7 +32,6 @@ class CatalogHost {
 
   catalog::Rows disk;
   bool is_disk_full = false;
-  Duration retire_after = std::chrono::minutes(5);  // For the next start.
 
  private:
   class Server;

@@ -49,7 +49,7 @@ Settings settings_for(NodeId id, World& world) {
                     .orphan_time = run.scenario.orphan_time,
                     .rack = rack_of(id, run.scenario),
                     .catalogs = std::vector{address_of(run.scenario.catalog())},
-                    .ended_lives = world.views.lives_of(id),
+                    .ended_lives = world.views.proof_of(id),
                     .quota_bytes = run.scenario.quota_bytes,
                     .spill_bytes = run.scenario.spill_bytes,
                     .spill_buffer_bytes = spill_buffer_bytes(run.scenario)};
@@ -106,10 +106,10 @@ void Machine::note_joined() {
   if (unjoined_ != nullptr) world_.outages.end(*std::exchange(unjoined_, nullptr));
 }
 
-void Machine::remove_member(NodeId node) {
-  removals_.push_back(
-      core_.catalog().ask(wire::RemoveLives{core_.enrolment().version(), address_of(node), 1, 0},
-                          catalog::Patience::kTimeout, [](const catalog::Reply& /*reply*/) {}));
+void Machine::remove_member(NodeId node, bool only_displaced) {
+  removals_.push_back(core_.catalog().ask(
+      wire::RemoveLives{core_.enrolment().version(), address_of(node), 1, only_displaced},
+      catalog::Patience::kTimeout, [](const catalog::Reply& /*reply*/) {}));
 }
 
 Machine::~Machine() {

@@ -33,7 +33,7 @@ class Machine final : public Process, private WorkerLinks {
   bool has_drained() const { return departure_->outcome() == Departure::Outcome::kDrained; }
 
   // `plasmid remove --force`.
-  void remove_member(NodeId node);
+  void remove_member(NodeId node, bool only_displaced = false);
 
   Client& add_client();
   const std::vector<std::unique_ptr<Client>>& clients() const { return clients_; }

@@ -183,7 +183,6 @@ void Shell::on_greeted(std::unique_ptr<Line> line) {
 
 void Shell::on_broken(Link& link) {
   const PeerId peer = link.peer;
-  if (link.line->socket->has_hung_up()) core_.transfer().roster().on_hang_up(peer);
   const bool was_short_lived = world_.run.now() - link.line->attached_at < kShortLived;
   if (was_short_lived && proves_life(peer) && link.line->socket->far_host() < self_)
     resting_.insert(peer);

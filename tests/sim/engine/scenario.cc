@@ -264,6 +264,8 @@ Scenario Scenario::draw(std::uint64_t seed, Dice& dice) {
     draw_kind(scenario, dice, scenario.kind, roll);
   }
   if (is_scripted_for_room(scenario.kind)) return scenario;
+  if (seed % 7 < 2) scenario.retire_after = scenario.timeout * static_cast<int>(1 + (seed % 3));
+  scenario.loses_locks = seed % 11 < 4;
   scenario.is_thrifty = !scenario.is_roomy() && seed % 2 == 1;
   if (scenario.is_thrifty && scenario.kind != Kind::kDatasetSpills)
     scenario.spill_bytes = scenario.store_bytes * dice.among({0, 1, 50, 50});

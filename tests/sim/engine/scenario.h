@@ -64,7 +64,9 @@ struct Scenario {
 
   NodeId nodes = 0;
   std::vector<RackId> racks;  // Of each node. Empty if they have no labels.
-  bool joins = false;         // Calls begin while the nodes are still joining.
+  Duration retire_after = std::chrono::minutes(5);
+  bool loses_locks = false;  // A node that loses power has no proof of its end.
+  bool joins = false;        // Calls begin while the nodes are still joining.
   std::uint64_t store_bytes = kRoomyStore;
   std::uint64_t heap_bytes = 0;  // Zero: no limit.
   bool is_thrifty = false;       // Its workers stream and adopt, and its nodes may spill.

@@ -192,6 +192,7 @@ void Faults::kill(NodeId node, Duration length) {
     for (const auto& socket : machines_[node]->shell().sockets()) socket->abort();
     silence = &world_.outages.begin(isolation_of(node));
     silence->is_death = true;
+    if (run_.scenario.loses_locks) world_.views.lose_proof(node);
   }
   stop(node, length, silence);
 }

@@ -51,6 +51,7 @@ class Simulation {
     await_jobs_at_rest();
     if (datasets_ && run_.violation().empty()) datasets_->wind_down(patience());
     run_.note("PHASE clean-up");
+    remove_displaced_lives();
     await_nothing_left();
     Upheavals(world_, machines_, faults_).await_agreement("view converges", scenario_.timeout);
     return outcome();
@@ -188,6 +189,16 @@ class Simulation {
   }
 
   // Twice, since calls that were still going may bring more views and objects.
+  // Nothing else ends what their workers owned.
+  void remove_displaced_lives() {
+    for (const auto& machine : machines_) {
+      if (!machine || !world_.views.has_lost_proof(machine->id())) continue;
+      run_.advance_until([&] { return machine->core().membership().has_joined(); }, patience());
+      machine->remove_member(machine->id(), /*only_displaced=*/true);
+      machine->wake();
+    }
+  }
+
   void await_nothing_left() {
     judge_drops_of_open_puts(world_);
     for (int pass = 0; pass < 2 && run_.violation().empty(); ++pass) {

@@ -107,6 +107,17 @@ Duration Upheavals::await_agreement(std::string_view rule, Duration limit) {
   return run_.now() - start;
 }
 
+void Upheavals::await_retirements() {
+  if (run_.scenario.retire_after > 3 * timeout_) return;
+  run_.advance(run_.scenario.retire_after + (2 * timeout_));
+  const auto living =
+      std::ranges::count_if(machines_, [](const auto& at) { return at != nullptr; });
+  for (const auto& machine : machines_) {
+    if (machine && std::ssize(machine->core().transfer().roster().nodes()) != living)
+      run_.violate("12j retiring", "n{} still lists a dead member", machine->id());
+  }
+}
+
 // No promise says how soon views agree after a heal. Three timeouts would already be slow.
 void shake_membership(const Stage& stage) {
   Upheavals upheavals(stage.world, stage.machines, stage.faults);
@@ -124,6 +135,7 @@ void shake_membership(const Stage& stage) {
     if (!std::ranges::all_of(stage.machines, [](const auto& at) { return at != nullptr; })) {
       upheavals.await_agreement("view deaths", timeout);
       run.advance(run.dice.up_to(3 * timeout));
+      upheavals.await_retirements();
       upheavals.restart_the_dead();
     }
     upheavals.await_agreement("view converges", 3 * timeout);

@@ -28,6 +28,8 @@ class Upheavals {
   // How long it took until all views were right. If they are not within `limit`, that violates
   // `rule`.
   Duration await_agreement(std::string_view rule, Duration limit);
+  // Only if the scenario retires members soon.
+  void await_retirements();
 
  private:
   NodeId any_but_the_first() { return static_cast<NodeId>(dice_.between(1, machines_.size() - 1)); }

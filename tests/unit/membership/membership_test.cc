@@ -283,7 +283,6 @@ TEST_F(Members, ANodeIsNotCaughtUpWhileOthersAreSilentButIsIfTheyHaveStopped) {
   cluster_.pause(0, 20 * kT);
   cluster_.run(10 * kT);
   EXPECT_FALSE(cluster_[1].is_caught_up());
-  EXPECT_THAT(cluster_[1].not_caught_up().message, testing::HasSubstr("10.0.0.0:7000"));
   cluster_.run(20 * kT);
   EXPECT_TRUE(cluster_[1].is_caught_up());
   cluster_.leave(0);
@@ -296,9 +295,22 @@ TEST_F(Members, RefusedDialsAreSilenceToANodeThatCannotReachTheCatalog) {
   cluster_.kill(0);
   cluster_.run(2 * kT);
   EXPECT_TRUE(cluster_[1].is_caught_up());
-  cluster_[1].set_catalog_away(true);
+  cluster_[1].set_catalog_away_since(cluster_.now());
   cluster_.run(2 * kT);
   EXPECT_FALSE(cluster_[1].is_caught_up());
+}
+
+TEST_F(Members, OnlyThoseThatWentWithTheCatalogMakeANodeOutOfTouch) {
+  start(12);
+  for (int node = 5; node < 12; ++node) cluster_.vanish(node);
+  cluster_.run(5 * kT);
+  EXPECT_FALSE(cluster_[0].is_long_out_of_touch());
+  cluster_[0].set_catalog_away_since(cluster_.now());
+  cluster_.run(2 * kT);
+  EXPECT_FALSE(cluster_[0].is_long_out_of_touch());
+  split([](int node) { return node < 4; });
+  cluster_.run(2 * kT);
+  EXPECT_TRUE(cluster_[0].is_long_out_of_touch());
 }
 
 TEST_F(Members, DrainingAndRoomReachEveryNode) {

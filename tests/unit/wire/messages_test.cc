@@ -58,7 +58,7 @@ const Table kOfNodes{
     {201, {8, 0}},   // Heartbeat
     {202, {24, 0}},  // HeartbeatAck
     {203, {0, 8}},   // Digests
-    {204, {0, 72}},  // Gossip
+    {204, {0, 48}},  // Gossip
 };
 
 const Table kOfOwners{
