@@ -27,6 +27,21 @@ Each was decided by reasoning, unless it has figures.
 | Where does the id go in the handshake? | In half of the Hello's signature. That one only filters strangers, and the Proof keeps all 256 bits | A longer Hello. Versions could then not read each other's, and would hang instead of naming the mismatch |
 | May a restarted node work before it reaches the catalog? | Only for its own workers | With the id and term from its file of lives. It would hold copies as a life that the catalog does not know |
 
+## What it takes
+These are single runs on loopback, on three cores of a busy machine. Starting the processes is included.
+
+| What | Time |
+|---|--:|
+| A killed node is ready again, with its lock (five restarts, `T` = 10 s) | 0.05 to 0.14 s |
+| The same, without it | 10.07 s |
+| 100 nodes start, and each has all the others | 1.6 s |
+| Ten of them freeze (`T` = 4 s, `--retire-after 8s`): `jobs()` answers | 0.001 s |
+| They are down; they are retired | 3.0 s; 12.8 s |
+| They thaw, and are members again | 0.05 s |
+| `stop --all`, until all 100 have exited | 0.15 s |
+
+In the simulator, 1,000 nodes that start at once have whole views after 0.12 s, and an idle one uses 0.05% of a core. With the claims and stamps of [whole lists](whole-lists.md) gone, a record of the view has 48 bytes instead of 72.
+
 ## Costs
 - **A node that restarts while the catalog is away reads nothing from other nodes, and takes no copies,** until the catalog returns. Before, its observers found it within a tick.
 - A restart without the lock, as after a power cut, takes `T` longer. Before, it took the name at its first dial.
@@ -38,3 +53,11 @@ Each was decided by reasoning, unless it has figures.
 ## Wrong guesses
 - **That the catalog could prove a name by uniqueness alone.** The old test of two namesakes showed otherwise on paper: the newcomer would have been admitted after `T`, at a name that led to the paused node.
 - **That hearsay of a leave is as good as the node's own word.** The catalog recorded both as *left*, and a draining node took a removal for a stop of the whole cluster. `Departures.DoNotTakeARemovalForAStop` caught it.
+- **That a node which gives up waiting for its catalog is ready.** It told systemd so, as it had done for a missing seed. An independent tester (a model) then ran a rolling restart with the catalog dead: each node drained to the next,
+  and the last had all the data. Such a node now serves its workers, but tells systemd and `/health` nothing until it has joined.
+- **That a failed `stop --all` has failed.** The request lay in a paused catalog's socket, and ended the cluster at the thaw. A harmless request now goes first.
+- **That a newcomer may wait unready for as long as its name leads elsewhere.** Whatever had started it waited too, for ever.
+
+## Left as it is
+A node that is cut off from the catalog alone loses its name to a newcomer with the same `--advertise`, though members still reach it. It drains, and nothing is lost.
+To prevent that, the catalog would have to ask the observers, and after a power cut there are none.
