@@ -220,13 +220,13 @@ def plan(
 
 
 def wait_until_whole(nodes: Sequence[Node]) -> None:
-    """Until each is ready and has all up. The first may have given up on the last to start."""
+    """Until each is ready, has all up, and is connected to the members that it watches."""
     for node in nodes:
         node.wait_until_ready()
     deadline = time.monotonic() + START_SECONDS
     for node in nodes:
         with Store(node.socket) as store:
-            while len(store.nodes()) < len(nodes):
+            while len(store.nodes()) < len(nodes) or store.stats()["silent_subjects"]:
                 if time.monotonic() > deadline or not all(each.running for each in nodes):
                     raise ClusterError(f"node {node.name} does not find all the others")
                 time.sleep(0.005)

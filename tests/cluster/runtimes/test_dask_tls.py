@@ -58,9 +58,9 @@ def test_nodes_that_come_back_with_the_other_setting_are_judged_anew(start_clust
 
         for option in ("--no-encrypt", "--encrypt"):
             before = returns()
-            for node in cluster.nodes:
-                node.command.append(option)
-                node.restart()
+            for server in cluster.catalog, *cluster.nodes:
+                server.command.append(option)
+                server.restart()
             # The workers share this process, so each has both their messages in its log.
             wait_until(lambda: returns() == before + 4, "both workers have reconnected")  # noqa: B023
             assert goes_through_the_nodes(client, cluster) == (option == "--encrypt")
