@@ -60,7 +60,7 @@ def test_find_realpath_cp_and_tar_see_ordinary_files(with_reference, scratch):
     assert with_reference('cat "$(realpath $REF/genome.fa)"; stat -fc%T $REF/genome.fa').endswith(
         "A\ntmpfs\n"
     )
-    with_reference("cp -r $REF copy; tar -cf all.tar -C $REF .")
+    with_reference("cp -r $REF copy; chmod -R u+w copy; tar -cf all.tar -C $REF .")
     assert contents_of(scratch / "copy") == TREE
     with tarfile.open(scratch / "all.tar") as archive:
         assert archive.extractfile("./notes/large").read() == TREE["notes/large"]

@@ -135,6 +135,7 @@ def test_a_snapshot_cannot_be_written(any_site):
 def test_a_directory_that_cannot_be_copied_whole_is_given_as_it_is(site, making, why):
     site.output(making)
     assert_is_master(site, why)
+    site.output("chmod -R u+rX ref")  # So that it can be removed.
     assert site.stat("dataset_read_bytes") == 0
 
 
