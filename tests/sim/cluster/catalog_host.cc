@@ -48,6 +48,8 @@ class CatalogHost::Server final : public Process {
     ~Caller() { socket->close(); }
 
     bool on_message(const wire::Message& message) override {
+      const auto hello = message.as<wire::CatalogHello>();
+      if (hello && hello->cluster == 0 && !server.host_.admits_newcomers_) return false;
       if (server.machine.on_message(id, message)) return true;
       server.run_.violate("protocol", "the catalog refuses {}", describe(message));
       return false;
@@ -139,7 +141,12 @@ void CatalogHost::kill(bool loses_power) {
   server_.reset();
 }
 
-void CatalogHost::start() { server_ = std::make_unique<Server>(*this); }
+void CatalogHost::start(bool admits_newcomers) {
+  ++starts_;
+  admits_newcomers_ = admits_newcomers;
+  server_ = std::make_unique<Server>(*this);
+}
+
 void CatalogHost::pause() { server_->pause(); }
 void CatalogHost::resume() { server_->resume(); }
 bool CatalogHost::is_running() const { return server_ && !server_->is_paused(); }

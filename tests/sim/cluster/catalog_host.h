@@ -25,7 +25,8 @@ class CatalogHost {
 
   // A commit that is under way may or may not have reached the disk.
   void kill(bool loses_power);
-  void start();
+  void start(bool admits_newcomers = true);
+  std::uint64_t starts() const { return starts_; }
   void pause();
   void resume();
   bool is_running() const;
@@ -38,6 +39,8 @@ class CatalogHost {
 
   Run& run_;
   Fabric& fabric_;
+  std::uint64_t starts_ = 0;
+  bool admits_newcomers_ = true;
   Cores cores_{run_};
   std::unique_ptr<Server> server_;
 };

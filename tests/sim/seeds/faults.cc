@@ -32,6 +32,7 @@ Faults::Faults(World& world, Machines& machines)
   if (run_.scenario.heap_bytes > 0) menu_.add(6, [this] { squeeze_heap(); });
   if (run_.scenario.has_finite_cores()) menu_.add(4, [this] { crowd_cores(); });
   if (run_.scenario.is_of_jobs()) add_faults_of_jobs();
+  if (if_near > 0 && !run_.scenario.is_experiment && dice_.one_in(3)) add_faults_of_catalog();
   if (run_.scenario.spill_bytes == 0) return;
   menu_.add(6, [this] { damage_copy(); });
   menu_.add(4, [this] { fail_disk(); });

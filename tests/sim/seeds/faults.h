@@ -52,6 +52,16 @@ class Faults {
   void on_exit(NodeId node, Duration length);
   Duration any_absence();
 
+  void add_faults_of_catalog();
+  void stop_catalog(Duration length, std::function<void()> undo);
+  // `takes_next` is asked for each node.
+  Outage cut_from_catalog(const std::function<bool()>& takes_next) const;
+  void kill_catalog(Duration length);
+  void pause_catalog(Duration length);
+  void cut_catalog(Duration length);
+  void fill_catalogs_disk(Duration length);
+  void swap_catalogs_directory(Duration length);
+
   void reset_connection();
   void cut();
   void pause_owner();
@@ -71,6 +81,8 @@ class Faults {
   NodeId never_returning_ = 0;
   std::map<std::uint64_t, std::function<void()>> to_undo_;
   std::uint64_t next_fault_ = 0;
+  bool has_catalog_fault_ = false;
+  catalog::Rows backup_;
 };
 
 }  // namespace plasmid::sim
