@@ -38,7 +38,7 @@ An independent tester (a model) broke that rule on paper: an idle holder, or a n
 
 1. One node that has seen more stops the catalog for all. That is written to the directory if the node is simply ahead. If the two have forked, it lasts only while that node runs, because the node may be the one that followed the old copy.
 2. A catalog is silent at its start until every node in reach has dialed. That costs each restart 0.75 s.
-3. "Unknown" means ended or freed only if the history has the position at which the job or share was made.
+3. "Unknown" means ended or freed only if the history has the position at which the job or share was made. A copy brings its holder that position, and the holder shows it as its own.
 
 What remains: if every node that has seen more is dead or cut off, an old copy serves, and its lists lack what it never saw.
 
@@ -48,8 +48,10 @@ A catalog that cannot outlive its cluster's only machine gains nothing from `fsy
 ## Wrong guesses
 - **Marking a copy as old was an ordinary commit.** It took a revision and a new epoch. The nodes that had accepted the copy adopted that position as they were sent away, and then refused the *right* directory for good.
   The first test missed this, since its only connected node was the one that had seen more.
-- **Each start wrote its epoch.** A crash loop under systemd would have used up the 1,024 that are remembered in nine minutes, and a catalog on a full disk could not have started. The first commit now writes it.
+- **Dropping nothing was thought to be enough.** The same tester, on real nodes, cut a job's holders from the catalog, killed its founder, and restored an old copy. The objects stayed, but `jobs` was empty and `refs` raised `JobEnded`. The holders had the proof all along, in their shares' positions.
+- **Any message was taken for a sign of life.** Behind a one-way cut a node still gets notices, and each put off its calls' errors. The simulator found that. Pings now have numbers.
+- **Each start was to write its epoch.** A crash loop under systemd would have used up the 1,024 that are remembered in nine minutes, and a catalog on a full disk could not have started. The first commit now writes it.
 - **What a restarted catalog reads was taken to be on disk.** After a kill between a write and its `fsync` it is only in the page cache. Nodes would see that revision, a power cut would take it back, and the catalog would be old for good. The log is now synced at the start.
-- **A welcome was taken for a sign of life.** A catalog that crashes on one request welcomes the node after each restart, so that call would never have failed. Only what follows the welcome counts.
+- **A welcome was to be a sign of life.** A catalog that crashes on one request welcomes the node after each restart, so that call would never have failed. Only what follows the welcome counts.
 - **The catalog was to have a `--timeout` of 10 s.** Nodes with 1 s then gave up long before it did. It now takes its nodes'.
 - **A node that joined through a member kept that member in its list of catalogs.** In an outage, all nodes would have dialed it twice a second, and their errors named it.

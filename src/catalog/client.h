@@ -111,6 +111,8 @@ class Client {
   virtual std::uint64_t cluster() const = 0;
   // The latest that this node has seen. In a callback: that of the reply or the notice.
   virtual wire::CatalogPosition position() const = 0;
+  // Another node has seen this position, so a catalog that lacks it is an old copy.
+  virtual void witness(const wire::CatalogPosition& position) = 0;
 
  protected:
   ~Client() = default;

@@ -58,6 +58,12 @@ void Uplink::finish(Request& request, const Reply& reply) {
   if (const OnReply on_reply = std::move(request.on_reply)) on_reply(reply);
 }
 
+void Uplink::witness(const wire::CatalogPosition& position) {
+  if (is_embedded() || position.revision <= witnessed_.revision) return;
+  witnessed_ = position;
+  pings_at_witness_ = pings_;
+}
+
 Time Uplink::away_since() const {
   if (!is_connected()) return std::min(lost_at_, context_.now);
   const bool is_late = owed_since_ != kNever && owed_since_ + length_of(kAskAfter) <= context_.now;
@@ -88,7 +94,10 @@ Time Uplink::ping_at() const {
 Time Uplink::hang_up_at() const {
   if (stage_ == Stage::kHangsUp) return context_.now;
   if (owed_since_ == kNever) return kNever;
-  return owed_since_ + context_.length_of(has_another_ ? kTryAnotherAfter : kHangUpAfter);
+  if (!has_another_) return owed_since_ + context_.length_of(kHangUpAfter);
+  // While another takes over, calls cannot afford to wait as long for a lost one in each pass.
+  const bool is_lost = !is_connected() && address_ == silent_ && owed_since_ < lost_at_ + timeout_;
+  return owed_since_ + context_.length_of(is_lost ? 1 : kTryAnotherAfter);
 }
 
 Time Uplink::deadline() const {
@@ -165,7 +174,8 @@ void Uplink::connect() {
   }
   stage_ = Stage::kAwaitsWelcome;
   const Settings& settings = context_.settings;
-  wire::CatalogHello hello{cluster_, position_, settings.incarnation, settings.self};
+  const auto seen = std::ranges::max(position_, witnessed_, {}, &wire::CatalogPosition::revision);
+  wire::CatalogHello hello{cluster_, seen, settings.incarnation, settings.self};
   hello.timeout_ms = static_cast<std::uint32_t>(settings.timeout / std::chrono::milliseconds(1));
   wire::append(outbox(), hello);
 }
@@ -173,6 +183,7 @@ void Uplink::connect() {
 // A connection that has only broken is tried again before any other address is.
 void Uplink::lose(Cause cause) {
   const bool is_away = Failure{.cause = cause}.is_silence() || cause == Cause::kCatalogAway;
+  if (cause == Cause::kSilent) silent_ = address_;
   if (cause != Cause::kNone && (!is_connected() || cause != Cause::kReset)) {
     if (is_connected()) addresses_.skip(address_);
     // One catalog's refusal says more than another's silence.
@@ -213,17 +224,23 @@ void Uplink::pass_on(PeerId caller) {
 bool Uplink::on_own_message(const wire::Message& message) {
   if (stage_ == Stage::kResting || stage_ == Stage::kHangsUp) return true;
   const wire::Cases cases{
-      [&](const wire::CatalogPing& ping) {
-        (is_connected() ? position_ : offered_) = ping.position;
-        if (ping.number > last_pong_) on_answer();
-        last_pong_ = std::max(last_pong_, ping.number);
-      },
+      [&](const wire::CatalogPing& ping) { on_ping(ping); },
       [&](const wire::In<wire::CatalogWelcome>& welcome) { on_welcome(welcome); },
       [&](const wire::In<wire::CatalogData>& data) {
         if (is_connected()) on_data(data);
       }};
   using FromCatalog = wire::Kinds<wire::CatalogPing, wire::CatalogWelcome, wire::CatalogData>;
   return FromCatalog::dispatch(message, cases);
+}
+
+void Uplink::on_ping(const wire::CatalogPing& ping) {
+  (is_connected() ? position_ : offered_) = ping.position;
+  if (ping.number <= last_pong_) return;
+  last_pong_ = ping.number;
+  on_answer();
+  // The next hello shows the catalog what it lacks.
+  if (last_pong_ > pings_at_witness_ && position_.revision < witnessed_.revision)
+    lose(Cause::kReset);
 }
 
 void Uplink::on_answer() {

@@ -48,6 +48,7 @@ class Uplink final : public Client {
   bool is_embedded() const override { return !context_.settings.catalogs; }
   std::uint64_t cluster() const override { return cluster_; }
   wire::CatalogPosition position() const override { return position_; }
+  void witness(const wire::CatalogPosition& position) override;
 
  private:
   enum class Stage : std::uint8_t { kResting, kAwaitsWelcome, kConnected, kHangsUp };
@@ -62,6 +63,7 @@ class Uplink final : public Client {
   void lose(Cause cause);
   void pass_on(PeerId caller);
   bool on_own_message(const wire::Message& message);
+  void on_ping(const wire::CatalogPing& ping);
   void on_answer();
   void on_welcome(const wire::In<wire::CatalogWelcome>& welcome);
   void on_data(const wire::In<wire::CatalogData>& data);
@@ -73,12 +75,15 @@ class Uplink final : public Client {
   Addresses addresses_;
   Address address_;           // Of the link.
   Address blamed_;            // The last that was tried, and was not a member.
+  Address silent_;            // The last that was.
   bool has_another_ = false;  // Catalog to try.
   PeerId link_{};
   Stage stage_ = Stage::kResting;
   Cause refusal_ = Cause::kNone;
   std::uint64_t cluster_ = 0;
   wire::CatalogPosition position_;
+  wire::CatalogPosition witnessed_;  // The latest.
+  std::uint64_t pings_at_witness_ = 0;
   wire::CatalogPosition offered_;  // By a catalog that has yet to welcome this node.
 
   Time next_pass_at_ = Time::min();

@@ -39,6 +39,7 @@ void Jobs::describe(const wire::Route& route, const wire::JobInfo& job,
   if (job.id == JobId{} || share.job.id != JobId{}) return;
   share.job = job;
   share.opened_at = opened_at;
+  core_.catalog().witness(opened_at);
   cluster_.store.set_job(share.id, job.id, job.quota);
   if (std::exchange(share.is_unknown, false) || share.has_frees) frees_.to_check().add(share.id);
   if (share.has_ended) return;

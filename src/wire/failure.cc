@@ -12,8 +12,9 @@ std::string_view explain_catalog(Cause cause) {
     case Cause::kCatalogAway:
       return "it does not answer; check that `plasmid catalog` runs there, and read its log";
     case Cause::kCatalogOld:
-      return "its directory is older than what a node has seen; restart it with the latest one. "
-             "Objects can still be read by their refs";
+      return "its directory is older than what a node has seen, or that node has followed an old "
+             "one. Its log names the node. Restart the catalog with the latest directory, or if it "
+             "has that, restart the node. Objects can still be read by their refs";
     case Cause::kCatalogOther:
       return "it is another cluster's, or its directory was made anew; restart it with this "
              "cluster's directory. Objects can still be read by their refs";

@@ -37,13 +37,15 @@ Ask = Callable[[str], dict]  # From a node's name, or "" for the cluster, to its
 
 def status(argv: list[str]) -> int:
     parser = _parser(
-        "status", "Prints once what `plasmid top` shows. Exits with 1 if a node is down."
+        "status",
+        "Prints once what `plasmid top` shows. Exits with 1 if a node or the catalog is down.",
     )
     parser.add_argument("--json", action="store_true", help="print JSON; with --node, all counters")
     args = parser.parse_args(argv)
     overview = _ask_with_rates(args)
     print(json.dumps(overview, indent=2) if args.json else _as_text(overview, args.sort))
     is_any_down = any(node["state"] == "down" for node in overview.get("nodes", [overview]))
+    is_any_down = is_any_down or overview["stats"].get("catalog_away", 0) > 0
     return int(is_any_down or ("datasets_error" in overview and not args.node))
 
 

@@ -133,7 +133,9 @@ def _totals(stats: dict) -> list[Line]:
         texts.insert(
             1, f"Files   {stats['datasets']:,} copies of datasets, {size['dataset_bytes']}"
         )
-    return _lacks(stats) + [[(text, "")] for text in texts]
+    away = f"{stats.get('catalog_away', 0):,} nodes cannot use it; their logs say why"
+    catalog: list[Line] = [[("Catalog ", ""), (away, "down")]] if stats.get("catalog_away") else []
+    return catalog + _lacks(stats) + [[(text, "")] for text in texts]
 
 
 def _lacks(stats: dict) -> list[Line]:

@@ -1,4 +1,4 @@
-"""The catalog fails while clients use it. They check every answer against all that was confirmed."""
+"""The catalog fails while clients use it. They check each answer against what was confirmed."""
 
 import contextlib
 import os
@@ -12,7 +12,16 @@ import plasmid
 from catalog_load import Load
 from catalogs import Catalog
 from plasmid_bench import network
-from support import IS_SANITIZED, MIB, build_preload, random_bytes, wait_until, with_own_shm
+from support import (
+    IS_SANITIZED,
+    MIB,
+    PROGRAM,
+    build_preload,
+    random_bytes,
+    run,
+    wait_until,
+    with_own_shm,
+)
 from watching import running
 
 
@@ -57,7 +66,10 @@ def test_a_long_outage_fails_calls_and_loses_nothing(start_testbed, cleanup, fau
     begin, end = {
         "kill": (testbed.catalog.kill, testbed.catalog.restart),
         "pause": (testbed.catalog.freeze, testbed.catalog.thaw),
-        "cut": (lambda: heals.extend(testbed.separate(i, [network.CATALOG]) for i in range(3)), lambda: [heals.pop()() for _ in range(3)]),
+        "cut": (
+            lambda: heals.extend(testbed.separate(i, [network.CATALOG]) for i in range(3)),
+            lambda: [heals.pop()() for _ in range(3)],
+        ),
     }[fault]
     for _ in range(3):
         load.wait_for_answers()
@@ -125,7 +137,9 @@ def test_an_old_directory_is_refused_and_objects_stay_readable(catalog, cleanup,
     shutil.copytree(catalog.dir, scratch / "backup")
     catalog.start()
     load.wait_for_answers(50)
-    here, there = (cleanup.enter_context(plasmid.connect(each.socket)) for each in catalog.nodes[:2])
+    here, there = (
+        cleanup.enter_context(plasmid.connect(each.socket)) for each in catalog.nodes[:2]
+    )
     refs = here.put_many([b"GAT", b"TACA"], job=(job := here.job("late", detached=True)))
 
     catalog.kill()
@@ -146,6 +160,40 @@ def test_an_old_directory_is_refused_and_objects_stay_readable(catalog, cleanup,
     assert set(there.refs(job)) == set(refs)
 
 
+def test_holders_expose_an_old_directory_though_they_have_never_heard_of_more(
+    start_testbed, scratch
+):
+    testbed = start_testbed(3, timeout=2)
+    catalog, (founder, holder, _) = testbed.catalog, map(testbed.connect, range(3))
+    catalog.freeze()
+    shutil.copytree(catalog.directory, scratch / "backup")
+    catalog.thaw()
+    heals = [testbed.separate(index, [network.CATALOG]) for index in (1, 2)]
+    ref = founder.put(b"GATTACA", job=(job := founder.job("late", copies=3, detached=True)))
+    testbed.nodes[0].kill()
+    catalog.kill()
+    shutil.rmtree(catalog.directory)
+    shutil.copytree(scratch / "backup", catalog.directory)
+    catalog.restart()
+    for heal in heals:
+        heal()
+    for call in (holder.jobs, lambda: holder.refs(job)):
+        with pytest.raises(plasmid.NodeUnreachable, match="catalog"):
+            call()
+    wait_until(lambda: "event=catalog_old" in catalog.log.read_text(), "it knows")
+    assert holder.get(ref) == b"GATTACA"
+
+
+def test_status_says_that_the_catalog_is_away(start_cluster):
+    cluster = start_cluster(2, timeout="1s")
+    cluster.catalog.kill()
+    store = cluster.connect(0)
+    wait_until(lambda: store.overview()["stats"]["catalog_away"] == 2, "both have noticed")
+    status = run(PROGRAM, "status", "--socket", cluster.nodes[0].socket)
+    assert status.returncode == 1
+    assert "Catalog 2 nodes cannot use it" in status.stdout
+
+
 def test_without_the_catalog_data_still_moves_and_is_kept(start_cluster):
     cluster = start_cluster(4, timeout="4s")
     stores = [cluster.connect(index) for index in range(4)]
@@ -163,7 +211,10 @@ def test_without_the_catalog_data_still_moves_and_is_kept(start_cluster):
             call()
 
     cluster.nodes[0].kill()
-    wait_until(lambda: sum(store.stats()["store_primary_bytes"] for store in stores[1:]) >= 4 * MIB, "the copies are made again")
+    wait_until(
+        lambda: sum(store.stats()["store_primary_bytes"] for store in stores[1:]) >= 4 * MIB,
+        "the copies are made again",
+    )
     stores[1].drain()
     cluster.nodes[1].kill()
     cluster.nodes[2].kill()

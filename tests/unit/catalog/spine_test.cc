@@ -248,6 +248,28 @@ TEST_F(Spine, AnOldDirectoryAnswersNobodyBeforeEveryNodeInReachHasDialed) {
   EXPECT_THAT(newcomer.errors, IsEmpty());
 }
 
+TEST_F(Spine, ANodeThatHasHeardOfALaterPositionExposesAnOldDirectory) {
+  const Rows backup = catalog_.disk;
+  const wire::CatalogPosition opening = catalog_.machine().stamp();
+  pass(0);
+  restart(backup);
+  pass(1);
+  ASSERT_TRUE(first_.uplink.is_connected());
+  first_.uplink.witness(opening);
+  pass(kTicksPerTimeout / 2);
+  EXPECT_EQ(first_.uplink.last_refusal(), Cause::kCatalogOld);
+}
+
+TEST_F(Spine, APositionThatIsOnlyNewToANodeBreaksNoConnection) {
+  catalog_.is_paused = true;
+  pass(kTicksPerTimeout / 2);
+  catalog_.is_paused = false;
+  catalog_.run(now_);
+  first_.uplink.witness(catalog_.machine().stamp());
+  pass(kTicksPerTimeout);
+  EXPECT_EQ(first_.connections, 1);
+}
+
 TEST_F(Spine, ARestoredCatalogIsRefusedThoughNewNodesHavePushedItsRevisionOn) {
   const Rows backup = catalog_.disk;
   commit();

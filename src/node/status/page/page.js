@@ -92,6 +92,11 @@ function lackTiles({ objects_lost: lost, objects_short_of_copies: short }) {
   return [tile("Objects", figure, `${count(short)} short of copies`)];
 }
 
+function catalogTiles({ catalog_away: nodes }) {
+  if (!nodes) return [];
+  return [tile("Catalog", element("b", { className: "down" }, "away"), `for ${count(nodes)} nodes`)];
+}
+
 function drawTiles({ cluster, scope }) {
   const { stats } = scope;
   const first = scope === cluster ? nodesTile(cluster) : tile("Node", stateOf(scope), scope.note);
@@ -99,6 +104,7 @@ function drawTiles({ cluster, scope }) {
   const cache = stats.store_evictable_bytes / stats.store_capacity_bytes;
   $("tiles").replaceChildren(
     first,
+    ...catalogTiles(stats),
     ...lackTiles(stats),
     tile(`Store, ${count(stats.objects)} copies`,
       `${size(stats.store_used_bytes)} of ${size(stats.store_capacity_bytes)}`,
