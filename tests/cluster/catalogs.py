@@ -4,12 +4,11 @@ import contextlib
 import re
 import signal
 import subprocess
-import urllib.error
-import urllib.request
 from pathlib import Path
 
 from plasmid import launch, machine
 from support import run, wait_until
+from watching import request
 
 SECRET = "a secret of the tests, long enough"
 
@@ -22,7 +21,8 @@ class Catalog:
         self.secret.write_text(SECRET)
         self.address, self.http = launch.claim_names(2, cleanup)
         self.shared = [f"--secret-file={self.secret}", *options]
-        self.program = [machine.native_binary(), "catalog", f"--dir={self.dir}"]
+        self.binary = [machine.native_binary(), "catalog"]
+        self.program = [*self.binary, f"--dir={self.dir}"]
         self.command = [*self.program, f"--listen={self.address}", f"--http={self.http}"]
         self.command += self.shared
         self.process = None
@@ -63,13 +63,7 @@ class Catalog:
         return f"event={event} " in self.log.read_text()
 
     def get(self, path: str) -> tuple[int, str]:
-        opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-        try:
-            with opener.open(f"http://{self.http}{path}") as reply:
-                return reply.status, reply.read().decode()
-        except urllib.error.HTTPError as error:
-            with error:
-                return error.code, error.read().decode()
+        return request(self.http, path)
 
     def metric(self, name: str) -> float:
         """The sum over all its labels."""
@@ -79,9 +73,11 @@ class Catalog:
     def wait_for_nodes(self, count: int):
         wait_until(lambda: self.metric("nodes") == count, f"{count} nodes are connected")
 
-    def start_nodes(self, count: int, *options: str) -> list[launch.Node]:
-        names = launch.claim_names(count, self.cleanup)
-        options = [f"--join={self.address}", "--store=32MiB", *options]
+    def start_nodes(
+        self, count: int, *options: str, join: str = "", host: str = "127.0.0.1"
+    ) -> list[launch.Node]:
+        names = [f"{host}:{port}" for port in machine.claim_ports(count, self.cleanup)]
+        options = [f"--join={join or self.address}", "--store=32MiB", *options]
         for name in names:
             node = launch.Node(self.scratch, len(self.nodes), name, [*self.shared, *options])
             self.nodes.append(node)

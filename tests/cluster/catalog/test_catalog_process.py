@@ -1,17 +1,19 @@
 """`plasmid catalog` as a process: its directory, its port, and its signals."""
 
 import contextlib
+import re
 import shutil
 import signal
 import socket
 import sqlite3
 import subprocess
+from pathlib import Path
 
 import pytest
 
 import plasmid
 from catalogs import SECRET, Catalog
-from support import PATIENCE_SECONDS, ROOT, plain_and_encrypted, random_bytes, run, wait_until
+from support import MIB, PATIENCE_SECONDS, ROOT, plain_and_encrypted, random_bytes, run, wait_until
 
 
 @pytest.fixture
@@ -158,3 +160,17 @@ def test_prometheus_accepts_the_metrics(catalog):
     catalog.init().start().start_nodes(1)
     checked = run("promtool", "check", "metrics", input=catalog.get("/metrics")[1])
     assert checked.returncode == 0, checked.stderr
+
+
+def test_a_directory_of_format_1_still_loads(catalog):
+    """Its three nodes are gone. Five objects were saved in "kept", and two of them freed."""
+    shutil.copytree(Path(__file__).with_name("format_1"), catalog.dir)
+    (node,) = catalog.start().start_nodes(1)
+    with plasmid.connect(node.socket) as store:
+        jobs = {job.label: job for job in store.jobs()}
+        assert jobs.keys() == {"kept", "open"}
+        assert (jobs["kept"].copies, jobs["kept"].quota, jobs["kept"].detached) == (2, MIB, True)
+        assert len(store.nodes(all=True)) == 4
+        with pytest.raises(plasmid.ObjectLost) as raised:
+            store.refs(jobs["kept"])
+        assert [re.search(r"-(\d+),", repr(ref))[1] for ref in raised.value.lost] == ["1", "4", "5"]
