@@ -98,7 +98,7 @@ def test_a_full_disk_confirms_nothing_until_there_is_room(catalog, cleanup):
     assert catalog.get("/health")[0] == 503
     catalog.kill()
     catalog.start(*enter)
-    load.wait_for_errors()
+    wait_until(lambda: catalog.has_logged("storage_failed"), "it is stuck again")
     filler.unlink()
     finish(load)
     assert catalog.has_logged("storage_back")
