@@ -328,7 +328,7 @@ class ReadingRules(Verdict):
     def locations(self, call):
         h, thing = self.h, self.things[call.objs[0]]
         if call.error == "NodeUnreachable" and not thing.worker:
-            return self.listing_failed(call)
+            return self.listing_failed(call, self.may_miss_a_holder(call, thing))
         if call.error:
             return self.read_error(call, thing, call.error)
         if min(thing.free_began, h.owner_end(thing, 2)) <= call.end or h.damaged(thing, None):
@@ -373,6 +373,16 @@ class ReadingRules(Verdict):
                     call,
                 )
         self.copies_repaired(call, thing, text)
+
+    def may_miss_a_holder(self, call, thing) -> bool:
+        """A member that is long dead still counts here, if it may have had the last copy."""
+        h = self.h
+        dead = [b for b in h.hosts if touching(h.down(b, MAYBE), call.start, call.end)]
+        if thing.copies == 1 or len(dead) != 1:
+            return bool(dead)
+        died = max(start for start, _ in h.down(*dead, MAYBE) if start <= call.end)
+        others = [span for b in h.hosts if b not in dead for span in h.down(b, MAYBE)]
+        return bool(touching([*others, *h.hindrances()], died - 2 * self.T, call.end))
 
     def may_ask_an_heir(self, call, thing) -> bool:
         h, founder, since = self.h, thing.put.host, thing.put.start - 2 * self.T

@@ -202,11 +202,11 @@ class Verdict:
             self.expect("catalog_named", "catalog" in message, text, call)
         return True
 
-    def listing_failed(self, call) -> bool:
+    def listing_failed(self, call, has_cause=False) -> bool:
         """Judges a listing's error, if any."""
         h = self.h
         if call.error != "NodeUnreachable" or not (
-            self.blames_the_catalog(call) or self.may_miss_a_member(call)
+            self.blames_the_catalog(call) or has_cause or self.may_miss_a_member(call)
         ):
             self.usual_error(call, call.error, "job_call_cause")
         elif call.end - call.start > self.T / 2:
