@@ -24,7 +24,7 @@ A record of each put would be right, and would put the catalog on the path of 10
 
 **Forgetting**
 - **G1.** A share is forgotten once its founder has closed it and all is freed. A forgotten id is never opened again: the founder begins a new share.
-- **G2.** A share that only a closer has closed also needs proof that its founder has ended, and an heir that holds nothing of it. So a writer that vanishes leaves under 400 bytes until its job ends.
+- **G2.** A share that only a closer has closed also needs proof that its founder has ended, no doubt, accepted or not, and an heir that holds nothing of it. So a writer that vanishes leaves under 400 bytes until its job ends.
 
 **A list**
 - **L1.** It reads the job's shares from the catalog, and takes each one's refs from its steward. Only the founder can speak for an open share. An heir's page must have every number that is saved and not freed.
@@ -101,4 +101,6 @@ These are single runs of real nodes, on three cores of a busy machine.
 - **That a restart closes the old connection to the catalog.** After a loss of power it does not, so a closer now looks four times. And a notice to count again was lost with its connection, so each new follower gets one.
 - **That holders are witnesses enough.** In 2 of 1,200 seeds a founder that was cut from the catalog had left a suspect out of its company, and then used it. The put raised.
 - **That a tick is a short time.** With `--timeout 10m` a list asked again only every 30 s, and counts lagged as long. Both now use half a second at most.
+- **That a list can wait for a short heir's turn.** With 841 jobs and three full heaps, an independent tester (a model) saw `refs` of half of them raise for 80 s. A list now ends the longest turn.
+- **That an accepted doubt of a founder that has ended may be forgotten.** A paused holder had its unpublished scatter, and dropped that on its return. The model forgot no such share, and the simulator found it once a case aimed at it: four of five planted bugs had gone uncaught without that case.
 - **That a listing of datasets can pass over a suspect.** A pause of `T/2` then failed it.

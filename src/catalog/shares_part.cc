@@ -284,15 +284,15 @@ void SharesPart::free(std::span<const wire::ShareRun> runs) {
   }
 }
 
-// A founder that is only silent may have saved more, and the heir of one that has ended may hold
-// more. To forget their share would destroy those objects.
+// A founder that is only silent may have saved more. So may one that has ended, if it has left a
+// doubt, accepted or not. To forget their share would destroy those objects.
 void SharesPart::settle() {
   while (!changed_.empty()) {
     const OwnerId id = *changed_.begin();
     Share& share = shares_.at(id);
     const Writer* writer = closed_writer_of(share);
     const bool is_over =
-        !share.is_open || (writer != nullptr && writer->has_ended && doubt_of(id, share) == 0 &&
+        !share.is_open || (writer != nullptr && writer->has_ended && !may_lack_puts(id, *writer) &&
                            share.steward != share.founder && share.counts.objects == 0);
     if (is_over && share.numbers.live() == 0) {
       for (const SessionId follower : share.followers) news_[follower].push_back({id});

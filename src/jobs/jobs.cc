@@ -150,6 +150,7 @@ bool Jobs::on_job_message(PeerId from, const wire::Message& message) {
       [&](const wire::In<wire::Holdings>& report) { on_holdings(from, report); },
       [&](const wire::In<wire::HoldingsNoted>& noted) { reports_.on_noted(from, noted); },
       [&](const wire::AskRefs& ask) {
+        turns_.hurry(ask.share.owner);
         Steward* steward = steward_for(cluster_.shares.learn(ask.share));
         if (steward != nullptr) steward->on_ask_refs(from, ask);
       },

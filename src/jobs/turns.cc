@@ -20,13 +20,33 @@ bool Turns::has_room() const {
 // Datasets have a few shares for each life, and their last cached copies depend on a steward.
 bool Turns::admits(OwnerId share) {
   if (wire::has_images(share)) return true;
-  if (!has_room()) {
+  if (std::exchange(hurried_, {}) != share && !has_room()) {
     make_due(share, waiting_[share]);
     return false;
   }
   forget(share);
   if (!cluster_.tools.heap.is_ample()) turns_[share] = {cluster_.context.now, cluster_.context.now};
   return true;
+}
+
+void Turns::hurry(OwnerId share) {
+  if (!waiting_.contains(share) || has_room() || turns_.empty()) return;
+  const auto began = [](const auto& entry) { return entry.second.began; };
+  const auto longest = std::ranges::min_element(turns_, {}, began);
+  if (began(*longest) == cluster_.context.now) return;
+  const OwnerId ended = longest->first;
+  turns_.erase(longest);
+  if (const auto steward = stewards_.find(ended); steward != stewards_.end())
+    rest(ended, *steward->second, true);
+  hurried_ = share;
+}
+
+void Turns::rest(OwnerId share, Steward& steward, bool is_due) {
+  Waiting& waiting = waiting_[share] = {false, steward.is_mended(), steward.directory().lacking()};
+  cluster_.tools.lacking += waiting.lacking;
+  has_unmended_ = has_unmended_ || !waiting.is_mended;
+  if (is_due) make_due(share, waiting);
+  resign_(share);
 }
 
 void Turns::on_use(OwnerId share) {
@@ -64,13 +84,8 @@ bool Turns::ends(OwnerId share, const Turn& turn) {
   };
   const bool is_in_use = context.now - turn.used < context.length_of(1) / 2;
   if (!has_lasted(is_in_use ? kTicksPerTimeout : kBriefly) || !steward.is_at_rest()) return false;
-  const bool is_mended = steward.is_mended();
-  if (!is_mended && !has_lasted(kAskAfter)) return false;
-  Waiting& waiting = waiting_[share] = {false, is_mended, steward.directory().lacking()};
-  cluster_.tools.lacking += waiting.lacking;
-  if (turn.has_view_changed) make_due(share, waiting);
-  has_unmended_ = has_unmended_ || !is_mended;
-  resign_(share);
+  if (!steward.is_mended() && !has_lasted(kAskAfter)) return false;
+  rest(share, steward, turn.has_view_changed);
   return true;
 }
 

@@ -28,6 +28,8 @@ class Turns {
 
   // Whether the share may have a Steward now. If not, it gets one in its turn.
   bool admits(OwnerId share);
+  // A list cannot wait for that, so the longest turn ends early.
+  void hurry(OwnerId share);
   void on_use(OwnerId share);
   void forget(OwnerId share);
 
@@ -49,6 +51,7 @@ class Turns {
 
   bool has_room() const;
   void make_due(OwnerId share, Waiting& waiting);
+  void rest(OwnerId share, Steward& steward, bool is_due);
   bool ends(OwnerId share, const Turn& turn);
 
   Cluster& cluster_;
@@ -58,6 +61,7 @@ class Turns {
   std::map<OwnerId, Turn> turns_;
   std::map<OwnerId, Waiting> waiting_;
   std::deque<OwnerId> due_;
+  OwnerId hurried_{};
   bool has_unmended_ = false;  // Some share rests though its repair has failed.
   Ticks ticks_ = 0;
 };

@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import re
 import resource
 
 import pytest
@@ -165,6 +166,8 @@ def test_an_unreadable_copy_is_listed_while_an_open_seeks_another(start_spilling
             return [each["name"] for each in datasets.ls(other)]
         except plasmid.NodeUnreachable as error:
             return [each["name"] for each in error.results]
+        except plasmid.ObjectLost as error:  # The other holder has been found down.
+            return re.findall(r"dataset-\w+", str(error))
 
     with frozen(cluster.nodes[0]):
         assert in_parallel(seek, names)[1] == [name]

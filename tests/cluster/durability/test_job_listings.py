@@ -119,3 +119,18 @@ def test_a_draft_that_is_given_up_keeps_no_share_open(start_cluster):
     cluster.nodes[2].kill()
     wait_until(lambda: len(store.nodes()) == 2, "it is down")
     assert store.refs(job) == refs
+
+
+def test_a_list_does_not_wait_for_its_turn_at_an_heir_whose_heap_is_full(start_cluster):
+    cluster = start_cluster(4, timeout=TIMEOUT, heap="16MiB", full_timeout=1)
+    stores = [cluster.connect(index) for index in range(4)]
+    saved = {}
+    with pytest.raises(plasmid.StoreFull):
+        while True:
+            job = stores[len(saved) % 4].job("cohort", detached=True)
+            saved[job] = {ref for each in stores for ref in each.put_many([b"A"] * 3, job=job)}
+    time.sleep(1.5 * TIMEOUT)  # For the shares to be closed.
+    cluster.nodes[3].kill()
+    wait_until(lambda: len(stores[0].nodes()) == 3, "it is down")
+    for job in list(saved)[::50]:
+        assert set(stores[0].refs(job)) == saved[job]

@@ -38,6 +38,23 @@ class JobCases : Script {
     read_later(objects);
   }
 
+  void writer_goes_with_unpublished_puts() {
+    JobRecord& job = make_job(dice_.between(1, 3));
+    put(job, 3);
+    const std::vector<bool> none(machines_.size() + 1);
+    Outage cut{.kind = Outage::Kind::kCut, .from = none, .to = none, .has_detour = true};
+    cut.from[putter_] = cut.to[run_.scenario.catalog()] = true;
+    faults_.cut_any_way(std::move(cut), 2 * timeout_);
+    put(job, 5, putter_, dice_.among({putter_, home_}));
+    for (const NodeId node : {putter_, home_}) {
+      if (node == putter_ || dice_.one_in(2))
+        fail(node, dice_.among({tick_, 3 * timeout_, kForGood}));
+    }
+    for (int i = 0; i < 12; ++i, run_.advance(dice_.up_to(timeout_ / 2))) {
+      if (takes_workers(reader_)) worker_on(reader_).jobs().list_refs(job);
+    }
+  }
+
   // The far side goes on putting and reading.
   void job_ends_across_a_partition() {
     JobRecord& job = make_job(dice_.between(1, 2), dice_.one_in(2));
@@ -451,7 +468,7 @@ void play_job_case(const Stage& stage) {
        CASE(put_races_the_end), CASE(node_returns_after_its_heir),
        CASE(copies_move_during_searches), CASE(copies_move_during_searches), CASE(rolling_restart),
        CASE(cache_leaves_as_the_last_copy), CASE(maker_dies_at_once), CASE(free_overtakes_a_report),
-       CASE(new_life_asks_one_that_missed_the_end)});
+       CASE(new_life_asks_one_that_missed_the_end), CASE(writer_goes_with_unpublished_puts)});
   if (has_orphans)
     chosen = run.dice.among({CASE(drain_to_a_near_orphan), CASE(creators_machine_vanishes)});
   else if (run.dice.one_in(5))

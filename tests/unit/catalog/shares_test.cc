@@ -189,6 +189,16 @@ TEST_F(CatalogShares, AShareThatACloserHasClosedIsForgottenOnlyOnceItsFounderHas
   EXPECT_EQ(share_bytes(), 0);
 }
 
+TEST_F(CatalogShares, AShareThatHadADoubtIsKeptForTheHoldersThatMayReturn) {
+  publish(kOneCopy, Step::kFound);
+  disconnect(kFounder);
+  close({});
+  catalog_.machine().shares().on_life_ended(kFounder);
+  const std::uint64_t doubt = slice_of(kOneCopy).doubt;
+  free(kOneCopy, NumberSet::between(doubt, doubt + 1));
+  EXPECT_EQ(publish(kOneCopy, Step::kNone, {}, {}, kOther).fate, Fate::kKnown);
+}
+
 TEST_F(CatalogShares, AWriterThatHasVanishedLeavesLittleHoweverLargeItsCompanyWas) {
   company_.resize(1000);
   std::iota(company_.begin(), company_.end(), 2);
