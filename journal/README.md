@@ -23,6 +23,9 @@ A healthy cluster under load still gave 144,000 false errors. [One failure detec
 **Version 2.0 removes causes.** Seven bugs of datasets came from giving tools a second name for their files, so commands now get [a mount over the master copy](covers.md). Each call used to find out for itself who was alive,
 and nodes now share [one view of the cluster](membership.md). The objects of [jobs](jobs.md) outlive any machine.
 
+**Version 3.0 asks where it used to guess.** Version 2 inferred the cluster's facts from dials and silence, and made a mounted copy pass for its original. Each fix left a smaller unknown case, which became the next bug.
+Now [a small catalog](catalog.md) records the members, the jobs and what they saved and freed, at [no cost that the main job shows](runs/cost-of-the-catalog.md). A snapshot has a name of its own, and [a misused ref raises](hidden-refs.md).
+
 **What is still open:** [some cases break a promise](../README.md#known-issues), `make soak` fails on [rare seeds](simulator.md), the job has never run on 600 real machines, most [goals for speed](../docs/performance.md) are missed, and the C++ is [a third over its goal](runs/cold-review-2.0.md).
 
 ## The records
@@ -127,6 +130,7 @@ and nodes now share [one view of the cluster](membership.md). The objects of [jo
 | [Three real nodes talk to each other while the fuzzer interferes](fuzzing.md) | Stands |
 | [Cluster tests strike through relays and namespaces, and leave nothing behind](cluster-tests.md) | Stands |
 | [A folder's sources are compiled together](build-time.md) | Stands |
+| [The folders of `src` follow the design, and the lint orders them](folders.md) | Stands |
 
 ### Runs and reviews
 The records link to their long lists of runs, in `runs/`. That directory also has [the runs behind the performance page](runs/performance.md), [the profiles of the bulk path](runs/link-profiles.md), [every bug found](runs/bugs-found.md), [the long runs for version 1.0](runs/soak.md), [those for version 1.1](runs/soak-1.1.md), [the fuzzers for version 1.1](runs/fuzzers-1.1.md), [the promise check for version 1.1](runs/promise-check-1.1.md), [that for version 2.0](runs/promise-check-2.0.md), [what is only suspected](runs/leads-1.1.md), [an attempt on namesakes](runs/namesakes-2.0.md), [the reproducers for version 2.0](runs/reproducers-2.0.md), [the promises of jobs and members](runs/promises-of-2.0.md), [jobs in the simulator](runs/jobs-in-the-simulator.md), [the main job under faults](runs/main-job-under-faults.md), and the findings of the reviews of [the code](runs/code-review.md), of [a second reading](runs/second-reading.md), of [a cold reading of version 2.0](runs/cold-review-2.0.md) and of [its security](runs/security-review.md), and of [a trial by a new user](runs/new-user.md).

@@ -15,7 +15,7 @@ bool has_its_name(const wire::Life& life) { return life.fate <= LifeFate::kRetir
 
 // Workers get the names in lines, with tabs between the fields.
 std::optional<std::string> name_in(const wire::Join& join) {
-  const std::string name(join.name.begin(), std::ranges::find(join.name, '\0'));
+  std::string name(join.name.begin(), std::ranges::find(join.name, '\0'));
   const bool is_printable = std::ranges::all_of(name, [](char c) { return c > ' ' && c <= '~'; });
   if (name.empty() || name.size() > wire::kLongestName || !is_printable) return std::nullopt;
   return name;

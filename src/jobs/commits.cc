@@ -170,8 +170,7 @@ void Commits::on_committed(PeerId from, const wire::Committed& committed) {
     return;
   }
   if (auto holder = put.awaited.extract(cluster_.peers.address(from))) {
-    put.witnessed[holder.key()] = {{committed.incarnation, committed.fence},
-                                   std::move(holder.mapped())};
+    put.witnessed[holder.key()] = {{committed.incarnation, committed.fence}, holder.mapped()};
   }
   if (put.ticket != 0 && is_witnessed(put)) return answer(put);
   if (put.ticket == 0 && put.awaited.empty()) save(put);

@@ -36,7 +36,7 @@ def run(options: Namespace) -> dict[str, object]:
     return results
 
 
-def _seconds_until(condition: Callable[[], bool], what: str) -> float:
+def _seconds_until(condition: Callable[[], object], what: str) -> float:
     start = time.monotonic()
     while not condition():
         if time.monotonic() - start > _PATIENCE_SECONDS:

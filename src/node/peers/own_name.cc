@@ -65,6 +65,7 @@ std::vector<Member> candidates(Locals locals, std::uint16_t port, bool prefers_i
     prefer(locals, [&](const auto& local) { return local.host.is_ipv4() == prefers_ipv4; });
     for (const os::LocalAddress& local : locals) hosts.insert(local.host);
   }
+  found.reserve(hosts.size());
   for (const Address& host : hosts) found.push_back(named_by(host, port));
   return found;
 }
