@@ -8,8 +8,6 @@ with which an independent review first showed the bug. The README's [known issue
 - [A few of the simulator's seeds in 10,000 fail](jobs-rare-seeds-fail.md)
 - [Single puts can take the room that their readers need](store-single-puts-book-nothing.md)
 - [Every reader retains a dataset whose primary no node can take](datasets-every-reader-retains.md)
-- [Repairs can fill a node so that its gets raise `StoreFull`](owners-repairs-take-the-readers-room.md)
-- [The first node of a new rack is filled to three quarters](owners-first-node-of-a-rack-is-filled.md)
 - [A short cut beside resets, or beside another cut, can give a false error](transfer-short-cut-beside-resets.md)
 - [A cut of just under half a timeout can give an error on a link that is slow and full](transfer-short-cut-on-a-slow-full-link.md)
 - [A node that is starved of CPU can be taken for dead](transfer-starved-node-is-taken-for-dead.md)
@@ -80,6 +78,8 @@ This has no fix, but now has a command of its own:
 - [A silent worker's last copies gave way in a full cluster](store-silent-workers-last-copies-give-way.md)
 - [Repairs stalled where jobs filled the heaps](jobs-repairs-stall-in-heaps-that-jobs-fill.md)
 - [Two stewards promoted and demoted one copy without end](jobs-two-stewards-undid-each-other.md)
+- [Repairs filled a node so that its gets raised `StoreFull`](owners-repairs-take-the-readers-room.md)
+- [The first node of a new rack could not read large objects](owners-first-node-of-a-rack-is-filled.md)
 
 These have no fix, and are in the [failure model](../../docs/guarantees.md#failure-model):
 - [In a full cluster with no disk, a vanished worker's last copies hold up repairs](owners-vanished-workers-cache-delays-repairs.md)

@@ -1,6 +1,6 @@
-# The first node of a new rack is filled to three quarters
+# The first node of a new rack could not read large objects
 
-Status: open.
+Status: fixed.
 
 **Who found it.** An independent tester (a model).
 
@@ -8,6 +8,8 @@ Status: open.
 
 **Cause.** It is a regression from [moving copies apart](owners-copies-stayed-in-one-rack.md). That node is the only place for every object's copy in a second rack, and nothing evens a rack out when its other nodes join.
 
-**What was tried.** No fix was built. The earlier fix stays, since without it a rack's loss lost objects.
+**Fix.** The copies still move there, since without that a rack's loss lost objects. But [a read that lacks room has some handed back](owners-repairs-take-the-readers-room.md).
 
-**Test.** `test_the_first_node_of_a_new_rack_can_read_a_large_object`, expected to fail.
+**Test.** `test_the_first_node_of_a_new_rack_can_read_a_large_object`.
+
+**Cost.** Those objects share a rack again until the read's room is free, when their copies return. So each such read moves its size twice more.

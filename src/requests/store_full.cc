@@ -114,7 +114,8 @@ Error no_room(const WorkerTools& tools, std::uint64_t needed) {
 
 Error not_booked(const WorkerTools& tools, const Bookings::Refusal& refusal) {
   const std::string node = tools.context.settings.self.to_string();
-  const std::string share = format_size(refusal.bytes);
+  // A call that waits at another node books nothing here.
+  const std::string share = refusal.bytes == 0 ? "this call" : format_size(refusal.bytes);
   const std::string store = format_size(tools.store.capacity());
   std::string why;
   if (refusal.answer.answer == wire::Booked::Answer::kNeverFits) {

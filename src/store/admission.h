@@ -141,6 +141,9 @@ class AllocationRequest : public ListHook<AllocationRequest> {
   // requests. After unfinished() it is called again in later rounds, until it says something else.
   virtual Allocated try_allocate() = 0;
 
+  // Its room is for cache, and so comes back.
+  virtual bool is_read() const { return false; }
+
   // How many objects try_allocate() looks at.
   virtual std::size_t objects() const { return 1; }
 
@@ -302,6 +305,8 @@ class Admission {
 
   // Whether the head of a line has gone so long without progress.
   bool has_waited_in_vain(Duration length) const;
+  // What the first of the workers' calls lacks, if it is a read and has waited so.
+  std::uint64_t lacking_for_read(Duration length) const;
 
   // What the first worker lacked when its line opened. Pushes are asked to give that much back.
   std::optional<Shortfall> take_shortfall() { return std::exchange(shortfall_, {}); }

@@ -40,6 +40,14 @@ bool Admission::has_waited_in_vain(Duration length) const {
   });
 }
 
+std::uint64_t Admission::lacking_for_read(Duration length) const {
+  const Line& line = lines_.front();
+  if (line.requests.empty() || !line.head.awaits_bytes()) return 0;
+  const AllocationRequest& first = line.requests.front();
+  const bool has_waited = first.leads_ && now_ - last_progress(first, line) >= length;
+  return has_waited && first.is_read() ? line.head.shortfall.lacking : 0;
+}
+
 void Admission::expire() {
   expiry_is_due_ = has_unfinished_;
   if (!expiry_is_due_) fail_expired();

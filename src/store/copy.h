@@ -213,6 +213,7 @@ class LruList {
 
   // A copy leaves by unlinking itself.
   void add(Copy& copy) { copies_.push_back(copy); }
+  const List<Copy>& copies() const { return copies_; }
   Copy* oldest() { return copies_.empty() ? nullptr : &copies_.front(); }
   // The oldest whose footprint is at most `bytes`. Null if none of the first `most` is.
   Copy* oldest_within(std::uint64_t bytes, std::size_t most);

@@ -205,6 +205,8 @@ class Store {
   using Auditor = std::function<void(const ObjectId&, Proof)>;
   void set_auditor(Auditor auditor) { auditor_ = std::move(auditor); }
 
+  // Least recently used first.
+  const List<Copy>& idle_copies() const { return idle_.copies(); }
   // The next primary to spill, if any: the one least recently used. One with a footprint of over
   // `longest` is passed over, if a shorter one is not far behind.
   Pin pin_idlest(std::uint64_t longest);

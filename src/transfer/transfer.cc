@@ -33,8 +33,9 @@ Transfer::Transfer(Context& context, const Memory& memory, Links& links)
       monitors_(context, peers_, detector_, store_, fetcher_),
       bookings_(context, peers_, detector_, roster_.shares(), store_, memory.spill_file,
                 memory.admission),
-      arrivals_(context, peers_, detector_, dialbacks_, bookings_, store_, memory.admission,
-                fetcher_, leases_, handovers_, promotion_gate_, spill_buffers_, restorer_) {}
+      arrivals_(context, peers_, roster_, detector_, dialbacks_, bookings_, store_,
+                memory.admission, fetcher_, leases_, handovers_, promotion_gate_, spill_buffers_,
+                restorer_) {}
 
 bool Transfer::on_message(PeerId link, const wire::Message& message) {
   if (const auto gone = message.as<wire::OwnerGone>()) {

@@ -39,6 +39,7 @@ class Gather final : public Request,
   Allocated try_allocate() override;
   std::size_t objects() const override { return size_; }
   bool give_up() override;
+  bool is_read() const override { return true; }
 
   // Closes the slices that have settled, and opens more.
   void flush() override;

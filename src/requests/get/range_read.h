@@ -27,6 +27,7 @@ class RangeRead final : public OwnerRequest,
   Pending pending() const override;
   Allocated try_allocate() override;
   bool give_up() override;
+  bool is_read() const override { return true; }
   void flush() override;
   void tick() override;
 

@@ -60,6 +60,7 @@ class Read final : public ReadTarget,
  private:
   Allocated try_allocate() override;
   bool give_up() override;
+  bool is_read() const override { return true; }
   void on_fetched(const Failure& result) override;
   void on_restored(Restored result) override;
   void on_renewed() override { show(); }

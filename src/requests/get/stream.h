@@ -33,6 +33,7 @@ class StreamRequest final : public Request,
   Pending pending() const override;
   Allocated try_allocate() override;
   bool give_up() override;
+  bool is_read() const override { return true; }
 
   // False if the worker is already waiting for an answer.
   bool on_next(bool only_failures);

@@ -155,6 +155,7 @@ void Arrivals::tick() {
     return context_.ticks - interrupted.since > kTicksPerTimeout || interrupted.copy->is_dropped();
   });
   if (any_awaits_dial_) wake_all();
+  relief_.tick();
   for (auto& [peer, sender] : senders_) {
     if (sender->dialer && answers_promptly(peer)) ++sender->undialed_for;
     for (auto& [id, queue] : sender->queues) {

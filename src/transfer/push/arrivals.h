@@ -15,6 +15,7 @@
 #include "replication/image_orders.h"
 #include "replication/promotion_gate.h"
 #include "replication/recheck.h"
+#include "replication/relief.h"
 #include "store/admission.h"
 #include "transfer/bookings.h"
 #include "transfer/pull/fetcher.h"
@@ -23,10 +24,10 @@ namespace plasmid {
 
 class Arrivals {
  public:
-  Arrivals(const Context& context, Peers& peers, Detector& detector, Dialbacks& dialbacks,
-           Bookings& bookings, Store& store, Admission& admission, Fetcher& fetcher, Leases& leases,
-           Handovers& handovers, PromotionGate& promotion_gate, SpillBuffers& spill_buffers,
-           Restorer& restorer)
+  Arrivals(const Context& context, Peers& peers, const Roster& roster, Detector& detector,
+           Dialbacks& dialbacks, Bookings& bookings, Store& store, Admission& admission,
+           Fetcher& fetcher, Leases& leases, Handovers& handovers, PromotionGate& promotion_gate,
+           SpillBuffers& spill_buffers, Restorer& restorer)
       : context_(context),
         peers_(peers),
         detector_(detector),
@@ -39,7 +40,8 @@ class Arrivals {
         handovers_(handovers),
         promotion_gate_(promotion_gate),
         spill_buffers_(spill_buffers),
-        restorer_(restorer) {}
+        restorer_(restorer),
+        relief_(context, peers, roster, store, admission, leases) {}
 
   void set_image_maker(ImageMaker& maker) { image_maker_ = &maker; }
 
@@ -228,6 +230,7 @@ class Arrivals {
   PromotionGate& promotion_gate_;
   SpillBuffers& spill_buffers_;
   Restorer& restorer_;
+  Relief relief_;
   ImageMaker* image_maker_ = nullptr;
   StableMap<PeerId, FromPeer> senders_;
   std::size_t queues_ = 0;  // Of all senders.

@@ -92,6 +92,9 @@ Failure Arrivals::decline(const Arrival& arrival) const {
   if (copy != nullptr && store_.is_fetched_anew(*copy)) {
     return failure_here(ErrorCode::kObjectLost, Cause::kDiskFailed);
   }
+  const bool may_go_elsewhere = keep == wire::Keep::kIfRoomy || keep == wire::Keep::kPromoted;
+  if (may_go_elsewhere && relief_.is_giving_up(ref.id))
+    return failure_here(ErrorCode::kStoreFull, Cause::kFull);
   return keep == wire::Keep::kVouch ? Failure{} : why_no_room(arrival, copy);
 }
 

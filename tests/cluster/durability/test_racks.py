@@ -111,9 +111,6 @@ def test_copies_that_had_to_share_a_rack_move_apart(start_cluster, is_of_job):
     wait_until(lambda: racked.primary_bytes("ab") == {"a": saved, "b": saved}, "each has one")
 
 
-@pytest.mark.xfail(
-    reason="journal/bugs/owners-first-node-of-a-rack-is-filled.md", raises=plasmid.StoreFull
-)
 def test_the_first_node_of_a_new_rack_can_read_a_large_object(start_cluster):
     racked = RackedCluster(start_cluster, "aaab", store="16MiB", timeout=3, full_timeout=2)
     racked.stores[3].drain()

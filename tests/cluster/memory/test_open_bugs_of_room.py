@@ -94,9 +94,6 @@ def test_not_every_reader_keeps_a_dataset_whose_primary_no_node_can_take(start_c
     assert sum(map(has_room, readers)) >= 2
 
 
-@pytest.mark.xfail(
-    reason="journal/bugs/owners-repairs-take-the-readers-room.md", raises=plasmid.StoreFull
-)
 def test_a_node_that_repairs_have_filled_can_read_once_another_has_room(start_cluster):
     cluster = start_cluster(3, store="16MiB", timeout=2, full_timeout=2)
     first, second, third = map(cluster.connect, range(3))
