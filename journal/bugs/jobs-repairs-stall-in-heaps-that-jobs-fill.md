@@ -37,6 +37,8 @@ In the next table, five nodes with heaps of 16 MiB put two objects each into new
 
 The first row shows that to make shares cheaper only moves the stall to a larger number of jobs. Spreading a dead node's shares over several heirs had made it worse in an independent tester's probe, and was not built.
 
+An independent tester (a model) then filled every heap, so that no repair could end. Nothing was lost, but `refs` raised for as long as that lasted, since its share waited behind a thousand hopeless turns. A share that a list asks about now goes first (`HeirsOfMany.ListAnyOfThemPromptlyThoughNoRepairEverEnds`).
+
 **What was not done.** A founder's idle steward could be dropped, and rebuilt by a roll call. That would save its last 7 KB, but cost a message to every member for each share at each change of the view. An heir's roll still has an entry for each member.
 
 **Test.** `test_repairs_finish_though_jobs_have_filled_all_heaps_but_two`, `test_an_idle_share_takes_little_heap_however_many_members_there_are` and `Offered.ARepairMayTakeHeapThatAPutMayNotAndNeitherWaitsForIt`. The tester's own case is `test_crashes_ten_timeouts_apart_lose_nothing_of_many_jobs_in_small_heaps`, in `make soak`.

@@ -334,6 +334,24 @@ TEST_F(HeirsOfMany, CountWhatThoseThatRestLack) {
   EXPECT_EQ(core_.tools().lacking, wire::Lacking{});
 }
 
+TEST_F(HeirsOfMany, ListAnyOfThemPromptlyThoughNoRepairEverEnds) {
+  inherit(10 * kShares);
+  takes_offers_ = false;
+  play_members(kTicksPerTimeout);
+  for (std::uint64_t index = 10 * kShares - 1; index > 10 * kShares - 50; --index) {
+    const wire::Route share{OwnerId{0x4202 + (index << 8)}, node(0), RefKind::kOfJob};
+    const auto is_listed = [&] {
+      hear(9, encoded(wire::AskRefs{share, index}));
+      play_members(1);
+      const auto pages = take<wire::RefPage>(sent_to(9));
+      return std::ranges::any_of(pages, [](const auto& page) { return !page.items.empty(); });
+    };
+    Ticks ticks = 0;
+    while (ticks < kAskAfter && !is_listed()) ++ticks;
+    ASSERT_LT(ticks, kAskAfter) << index;
+  }
+}
+
 TEST_F(HeirsOfMany, RepairThoseThatRestAfterAFurtherLoss) {
   inherit(kShares);
   play_members(2 * kTicksPerTimeout);
