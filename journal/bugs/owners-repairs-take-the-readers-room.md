@@ -8,7 +8,7 @@ Status: fixed.
 
 **Cause.** If every node declines a second copy, its owner insists, since to keep data comes before to stay available. Nothing moves that primary again when another node has room.
 
-**Fix.** When a read has waited in vain for a sixteenth of `--full-timeout`, and the view shows a member with room, [the node asks the owners](../../src/replication/relief.h) to replace as many primaries as the read lacks. Homes stay. Each copy is kept until its witnesses have vouched, as in any handover.
+**Fix.** When a read has waited in vain for a sixteenth of `--full-timeout`, and the view shows a member with room, [the node asks the owners](../../src/transfer/push/relief.h) to replace as many primaries as the read lacks. Homes stay. Each copy is kept until its witnesses have vouched, as in any handover.
 
 The first version demoted those copies at once, and retained them meanwhile. That passed both tests, but the simulator failed 11 of 2,900 seeds, since a worker's primary must have its stand-in first (2a).
 

@@ -15,10 +15,10 @@
 #include "replication/image_orders.h"
 #include "replication/promotion_gate.h"
 #include "replication/recheck.h"
-#include "replication/relief.h"
 #include "store/admission.h"
 #include "transfer/bookings.h"
 #include "transfer/pull/fetcher.h"
+#include "transfer/push/relief.h"
 
 namespace plasmid {
 

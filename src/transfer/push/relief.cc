@@ -1,4 +1,4 @@
-#include "replication/relief.h"
+#include "transfer/push/relief.h"
 
 #include <algorithm>
 #include <map>
