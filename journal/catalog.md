@@ -45,6 +45,19 @@ What remains: if every node that has seen more is dead or cut off, an old copy s
 ### `--no-sync`
 A catalog that cannot outlive its cluster's only machine gains nothing from `fsync`, and a shared disk's stalls would fail calls under a short `--timeout`. The launchers therefore turn it off.
 
+## What it costs
+`plasmid bench catalog`, one run each, with all processes on three cores of a busy machine. A job writes on ten nodes, and is listed and ended. Commits are synced.
+
+| Nodes | Jobs a second | Share of a core | Requests for a job | Commits a second | Rows before, after |
+|--:|--:|--:|--:|--:|--:|
+| 250 | 77 | 29% | 61 | 530 | 252, 452 |
+| 1,000 | 79 | 36% | 71 | 440 | 1,002, 1,822 |
+
+So the jobs cost more than the idle nodes do. The new rows are one for each node that has made a job. The nodes there have a `--timeout` of ten minutes, and the catalog the default, by which they ping it.
+A first try, with the nodes' default timeout and before they joined through the catalog, took three minutes to start on those cores, and finished no run.
+
+The main job on 7 nodes made 21 requests, with 20 arguments for each task and with 200. `--init` takes 6 ms, and a start as long.
+
 ## Wrong guesses
 - **Marking a copy as old was an ordinary commit.** It took a revision and a new epoch. The nodes that had accepted the copy adopted that position as they were sent away, and then refused the *right* directory for good.
   The first test missed this, since its only connected node was the one that had seen more.

@@ -83,6 +83,7 @@ class Cluster:
         options: Sequence[str],
         prefixes: Mapping[int, Sequence[str]] | None = None,
         relayed: Sequence[int] = (),
+        catalog_options: Sequence[str] = (),
     ) -> None:
         require_room(memory_needed(stores, workers=len(stores)))
         progress(f"  starting {len(stores):,} nodes, {describe_size(sum(stores))} of stores")
@@ -99,6 +100,7 @@ class Cluster:
             cleanup.callback(self._kill_all)
             self._network, self._http = network, f"{network.address(CATALOG)}:{port + 2}"
             self.catalog.command += [f"--exit-with={os.getpid()}", f"--http={self._http}"]
+            self.catalog.command += catalog_options
             with network.inside(CATALOG):
                 self.catalog.begin()
             own_store = any(option.partition("=")[0] == "--store" for option in options)

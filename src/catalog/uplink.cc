@@ -10,6 +10,7 @@ constexpr Ticks kIdlePing = 8;
 // Hanging up on a paused catalog gains nothing, unless there is another to try.
 constexpr Ticks kHangUpAfter = 12;
 constexpr Ticks kTryAnotherAfter = 4;
+constexpr Duration kShortestTimeout = std::chrono::milliseconds(100);
 constexpr SessionId kOnlySession{1};
 
 }  // namespace
@@ -261,7 +262,7 @@ void Uplink::on_welcome(const wire::In<wire::CatalogWelcome>& welcome) {
   cluster_ = welcome.cluster;
   position_ = offered_;
   timeout_ =
-      std::clamp(Duration(welcome.timeout), context_.length_of(1), context_.settings.timeout);
+      std::min(std::max(Duration(welcome.timeout), kShortestTimeout), context_.settings.timeout);
   stage_ = Stage::kConnected;
   refusal_ = Cause::kNone;
   lost_at_ = owed_since_ = kNever;

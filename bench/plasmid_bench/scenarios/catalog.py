@@ -17,6 +17,9 @@ from plasmid_bench.report import BenchError, print_table, progress
 
 _STORE = 2 << 20
 _MOST_AT_ONCE = 64
+# The nodes' heartbeats to each other would take one machine's cores. Their pings of the catalog
+# and its notices follow the catalog's timeout, which is the default.
+_FOR_NODES, _FOR_CATALOG = "--timeout=10m", "--timeout=10s"
 
 
 def add_options(add: Callable[..., object]) -> None:
@@ -33,7 +36,12 @@ def run(options: Namespace) -> dict[str, object]:
     count = max(1, int(options.rate * options.duration))
     with (
         Loopback() as network,
-        Cluster(network, [_STORE] * options.nodes, options.node_options) as cluster,
+        Cluster(
+            network,
+            [_STORE] * options.nodes,
+            [_FOR_NODES, *options.node_options],
+            catalog_options=[_FOR_CATALOG],
+        ) as cluster,
         ThreadPoolExecutor(_MOST_AT_ONCE) as pool,
     ):
         stores = [plasmid.Store(node.socket) for node in cluster.nodes]

@@ -68,6 +68,12 @@ def test_node_measures_a_shared_read_a_seal_and_small_objects():
     assert min(runs[name][0] for name in names) > 0
 
 
+def test_catalog_counts_what_jobs_cost_it():
+    figures = bench("catalog --nodes 4 --width 3 --rate 20 --duration 1s")
+    assert figures["requests_for_a_job"] >= 5
+    assert figures["rows_after"] <= figures["rows_before"] + 4 + 1
+
+
 def test_repair_waits_until_every_object_has_two_sound_copies_again():
     figures = bench("repair --nodes 5 --rate none --size 6MB --reader")
     assert figures["lost_bytes"] > 6e6 and figures["senders"] > 2

@@ -9,11 +9,12 @@ namespace {
 constexpr Duration kTick = kTimeout / kTicksPerTimeout;
 
 struct LoneNode final : Links, Follower {
-  LoneNode(TestCatalog& of, int number, std::optional<std::vector<Address>> catalogs)
+  LoneNode(TestCatalog& of, int number, std::optional<std::vector<Address>> catalogs,
+           Duration timeout = kTimeout)
       : catalog(of),
         context({.self = node(number),
                  .incarnation = 100U + number,
-                 .timeout = kTimeout,
+                 .timeout = timeout,
                  .catalogs = std::move(catalogs)}) {
     uplink.follow(*this);
   }
@@ -116,6 +117,13 @@ TEST_F(Spine, ANodeLearnsItsClusterAndStaysConnected) {
   EXPECT_EQ(first_.uplink.cluster(), catalog_.machine().history().cluster);
   EXPECT_EQ(first_.uplink.away_since(), kNever);
   EXPECT_GT(catalog_.machine().heard_at(*first_.session), now_ - (kTimeout / 2));
+}
+
+TEST_F(Spine, APatientNodeSpeaksAsOftenAsTheCatalogExpects) {
+  const LoneNode& patient = *nodes_.emplace_back(std::make_unique<LoneNode>(
+      catalog_, 9, std::vector{TestCatalog::address()}, 1000 * kTimeout));
+  pass(5 * kTicksPerTimeout);
+  EXPECT_GT(catalog_.machine().heard_at(*patient.session), now_ - (kTimeout / 2));
 }
 
 TEST_F(Spine, BadAndOversizedRequestsAreRefusedAndChangeNothing) {
