@@ -56,6 +56,8 @@ plasmid_layer(node FOLDERS node datasets/node
                    LINKS plasmid::core plasmid::os OpenSSL::SSL ${spdlog_library}
                          nlohmann_json::nlohmann_json)
 plasmid_layer(catalog_server FOLDERS catalog/server LINKS plasmid::node SQLite::SQLite3)
+# Beast and Asio are slow to compile.
+set_source_files_properties(src/catalog/server/etcd_client.cc PROPERTIES SKIP_UNITY_BUILD_INCLUSION ON)
 # It needs libcurl's headers, but loads the library itself: see src/s3/http.h.
 plasmid_layer(client FOLDERS client s3 datasets/client
                      LINKS plasmid::owner plasmid::os ${CMAKE_DL_LIBS})

@@ -74,6 +74,7 @@ Now [a small catalog](catalog.md) records the members, the jobs and what they sa
 |---|---|
 | [One failure detector decides who is alive, with a second connection for probes](failure-detector.md) | Stands |
 | [One small catalog records the cluster's facts, and answers only after its commit](catalog.md) | Stands |
+| [Above etcd, one compare-and-swap is the lock, the lease and the commit](catalog-etcd.md) | Stands |
 | [Every node keeps a view of the cluster, by five observers and flooding](membership.md) | Stands |
 | [Only a lock proves that a life has ended, and only a newcomer stops for its name](lives.md) | Partly: the lock stands, and [the catalog](members-in-the-catalog.md) gives names |
 | [The catalog says who is a member, and silence only retires or displaces one](members-in-the-catalog.md) | Stands |

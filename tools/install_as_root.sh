@@ -12,7 +12,7 @@ if [[ ! -e $policy ]]; then
 fi
 
 new_services=()
-for service in munge prometheus slurmctld slurmd; do
+for service in etcd munge prometheus slurmctld slurmd; do
   [[ -e /lib/systemd/system/$service.service ]] || new_services+=("$service")
 done
 

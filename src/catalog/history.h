@@ -17,7 +17,9 @@ struct History {
     std::uint64_t first_revision;
   };
 
-  wire::CatalogPosition position() const { return {epochs.back().id, revision}; }
+  wire::CatalogPosition position() const {
+    return {epochs.empty() ? 0 : epochs.back().id, revision};
+  }
 
   // A position from before the oldest epoch that is remembered gets the benefit of the doubt.
   bool has(const wire::CatalogPosition& seen) const {

@@ -51,6 +51,7 @@ JobsPart& Machine::jobs() { return static_cast<JobsPart&>(*parts_[1]); }
 SharesPart& Machine::shares() { return static_cast<SharesPart&>(*parts_[2]); }
 
 Result<> Machine::load(const Rows& rows) {
+  make_parts();
   for (const auto& [row_key, row_value] : rows) {
     FieldReader key(std::as_bytes(std::span(row_key)));
     FieldReader value(std::as_bytes(std::span(row_value)));
@@ -66,6 +67,7 @@ Result<> Machine::load(const Rows& rows) {
   }
   if (history_.cluster == 0 || history_.epochs.empty())
     return fail(ErrorCode::kSystem, "it has no cluster's id");
+  is_loaded_ = true;
   for (const auto& part : parts_) part->on_loaded();
   return {};
 }
@@ -75,6 +77,15 @@ void Machine::await_witnesses() {
 }
 
 Time Machine::opens_at() const { return started_at_ + (redial_period(options_.timeout) * 3 / 2); }
+
+void Machine::unload() {
+  is_loaded_ = has_own_epoch_ = is_stamped_ = ends_cluster_ = false;
+  history_ = {};
+  round_ = {};
+  disputed_until_ = Time::min();
+  make_parts();
+  dismiss_all(Cause::kCatalogAway);
+}
 
 void Machine::load_history(Table table, FieldReader& value) {
   if (table == kHead) {
@@ -192,6 +203,7 @@ void Machine::on_hello(Session& session, const wire::CatalogHello& hello) {
 // freed. So one that has seen more stops it for all. That is for good if the node is simply ahead.
 // If both have gone their own ways, the node may be the one that has followed an old copy.
 Cause Machine::objection_to(const wire::CatalogHello& hello) {
+  if (!is_loaded_) return Cause::kCatalogAway;
   if (hello.cluster != 0 && hello.cluster != history_.cluster) {
     const bool has_ended = std::ranges::count(history_.former_clusters, hello.cluster) > 0;
     return has_ended ? Cause::kCatalogEnded : Cause::kCatalogOther;
@@ -249,6 +261,7 @@ void Machine::end(Session& session) {
   timeouts_.erase(timeouts_.find(session.timeout));
   adopt_timeout();
   by_incarnation_.erase(session.caller.incarnation);
+  if (!is_loaded_) return;
   for (const auto& part : parts_) part->on_closed(session.caller);
 }
 
@@ -284,7 +297,7 @@ void Machine::begin_next_cluster() {
 Machine::Round Machine::take_round() {
   if (now_ < opens_at()) return {};
   started_at_ = Time::min();
-  if (!disputer()) {
+  if (is_loaded_ && !disputer()) {
     for (const auto& part : parts_) part->flush();
   }
   if (std::exchange(ends_cluster_, false)) begin_next_cluster();
@@ -301,6 +314,7 @@ Machine::Round Machine::take_round() {
 Time Machine::deadline() const {
   if (now_ < opens_at()) return opens_at();
   if (!round_.batch.empty() || is_stamped_ || ends_cluster_ || !round_.said.empty()) return now_;
+  if (!is_loaded_) return kNever;
   if (disputer()) return history_.is_outdated ? kNever : disputed_until_;
   Time earliest = kNever;
   for (const auto& part : parts_) earliest = std::min(earliest, part->deadline());

@@ -4,7 +4,7 @@
 //     set_time(now);  any events;  take_round();  commit its batch;  send what it has said
 //
 // Events may go on during a commit, and make up the next round. A commit that fails is repeated,
-// or else the Machine is thrown away.
+// or else the Machine is unloaded.
 #pragma once
 
 #include <array>
@@ -36,10 +36,13 @@ class Machine final : public Host {
 
   Machine(const Options& options, Time now);
   ~Machine();
-  // REQUIRES: it is the first call. After an error there is no other.
+  // Until then it sends all nodes away. After an error there is no other call.
   Result<> load(const Rows& rows);
   // Says nothing until every node in reach has dialed, since one may know the rows to be old.
   void await_witnesses();
+  // Forgets the rows and all that has not been committed, since another catalog leads.
+  void unload();
+  bool is_loaded() const { return is_loaded_; }
 
   void set_time(Time now) { now_ = now; }
   SessionId open();
@@ -109,6 +112,7 @@ class Machine final : public Host {
   Time now_;
   Random random_;
   History history_;
+  bool is_loaded_ = false;
   bool has_own_epoch_ = false;
   bool ends_cluster_ = false;
   Time started_at_ = Time::min();  // If it awaits witnesses.

@@ -292,6 +292,22 @@ int node_command(Arguments arguments) {
 
 // plasmid catalog
 
+void add_etcd(CLI::App& app, catalog::EtcdOptions& etcd) {
+  CLI::Option* urls =
+      app.add_option("--etcd", etcd.urls, "In place of --dir: etcd's members. One catalog leads")
+          ->type_name("URL[,...]")
+          ->delimiter(',');
+  app.add_option("--etcd-prefix", etcd.prefix, "Its keys there begin with this and a slash")
+      ->type_name("TEXT")
+      ->capture_default_str();
+  const auto add_file = [&](const char* name, std::string& path, const char* help) {
+    return add_parsed(app, name, path, parse_path, help)->type_name("FILE")->needs(urls);
+  };
+  add_file("--etcd-ca", etcd.ca_file, "What has signed etcd's certificates, for https://");
+  add_file("--etcd-cert", etcd.cert_file, "A certificate to show etcd")
+      ->needs(add_file("--etcd-key", etcd.key_file, "That certificate's key"));
+}
+
 int catalog_command(Arguments arguments) {
   catalog::ServerOptions options;
   NodeOptions& shared = options.shared;
@@ -301,8 +317,9 @@ int catalog_command(Arguments arguments) {
   app.footer("SIGHUP reads --secret-file again. A TIME is like 250ms, 10s, 5m or 1h.");
   add_parsed(app, "--dir", options.dir, parse_path, "Where it keeps its records, on a local disk")
       ->type_name("DIR");
+  add_etcd(app, options.etcd);
   app.add_flag("--init", options.initializes,
-               "Write a new cluster's id into an empty --dir, and exit")
+               "Begin a new cluster in --dir or --etcd, and exit. With both, move --dir to etcd")
       ->configurable(false);
   app.add_option("--listen", shared.listen, "Where nodes connect; HOST may be an interface")
       ->type_name("HOST:PORT");

@@ -24,7 +24,7 @@ class Catalog:
         self.binary = [machine.native_binary(), "catalog"]
         self.program = [*self.binary, f"--dir={self.dir}"]
         self.command = [*self.program, f"--listen={self.address}", f"--http={self.http}"]
-        self.command += self.shared
+        self.command += [*self.shared, "--no-sync"]  # A busy disk may stall for a short --timeout.
         self.process = None
         self.nodes = []
         cleanup.callback(self.stop)

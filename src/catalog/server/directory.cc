@@ -203,6 +203,12 @@ Result<> make_directory(const std::string& dir, const Batch& first, bool syncs) 
   return {};
 }
 
+Result<> retire_directory(const std::string& dir) {
+  const std::filesystem::path path = absolute_path(dir);
+  if (rename((path / kDatabase).c_str(), (path / "catalog.moved").c_str()) == 0) return {};
+  return os::last_error("rename the database in --dir " + dir);
+}
+
 Result<std::unique_ptr<Storage>> open_directory(const std::string& dir, bool syncs) {
   const std::filesystem::path path = absolute_path(dir) / kDatabase;
   if (access(path.c_str(), F_OK) != 0 && errno == ENOENT) {

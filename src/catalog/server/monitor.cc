@@ -10,6 +10,7 @@ Duration waiting_for_commit(const Machine& machine, const Commits& commits) {
 }
 
 std::string_view health_of(const Machine& machine, const Commits& commits) {
+  if (!machine.is_loaded()) return commits.is_failing ? "cannot reach etcd" : "standby";
   if (machine.disputer()) return "old";
   const bool is_slow = waiting_for_commit(machine, commits) > machine.options().timeout / 2;
   return commits.is_failing || is_slow ? "cannot write" : "ok";
@@ -25,7 +26,7 @@ std::string metrics_of(const Machine& machine, const Commits& commits) {
     head(name, help);
     text += fmt::format("plasmid_catalog_{} {}\n", name, value);
   };
-  add("serving", health_of(machine, commits) == "ok" ? 1 : 0, "1 while /health is ok.");
+  add("serving", health_of(machine, commits) == "ok" ? 1 : 0, "1 while it answers nodes.");
   add("nodes", machine.connected(), "Nodes that are connected.");
   add("revision", machine.history().revision, "Rises with each commit.");
   add("rows", commits.rows, "Rows in the storage.");
@@ -55,7 +56,7 @@ status::HttpReply http_reply(std::string_view path, const Machine& machine,
                       metrics_of(machine, commits));
   if (path != "/health") return {404, "text/plain", "there are /metrics and /health\n"};
   const std::string_view health = health_of(machine, commits);
-  return reply_with(health == "ok" ? 200 : 503, "application/json",
+  return reply_with(health == "ok" || health == "standby" ? 200 : 503, "application/json",
                     fmt::format(R"({{"status":"{}"}})", health));
 }
 

@@ -5,6 +5,7 @@
 #include <csignal>
 
 #include "catalog/server/callers.h"
+#include "catalog/server/etcd_client.h"
 #include "catalog/server/monitor.h"
 #include "catalog/server/name_probes.h"
 #include "catalog/server/storage.h"
@@ -14,6 +15,15 @@
 namespace plasmid::catalog {
 namespace {
 
+Result<> load_into(Machine& machine, const Result<Rows>& rows) {
+  if (!rows) return fail(rows.error());
+  if (const Result<> loaded = machine.load(*rows); !loaded)
+    return fail(loaded.error().code, "cannot use what is stored: " + loaded.error().message);
+  machine.set_time(os::now());
+  machine.await_witnesses();
+  return {};
+}
+
 // One thread reads, decides and sends. Another commits, and all that comes meanwhile goes into the
 // next commit.
 class Server final : private Reloader::Host, private os::Poller::Handler {
@@ -21,6 +31,7 @@ class Server final : private Reloader::Host, private os::Poller::Handler {
   Server(const NodeOptions& options, Resources& resources, os::Fd hangups, Machine& machine,
          Storage& storage)
       : is_slurm_task_(options.is_slurm_task),
+        tick_(tick_length(options.timeout)),
         machine_(machine),
         storage_(storage),
         stops_(poller_, os::watch_stop_signals(), *this),
@@ -40,9 +51,9 @@ class Server final : private Reloader::Host, private os::Poller::Handler {
     });
   }
 
-  void run() {
+  Result<> run() {
     while (!is_stopping_) {
-      const Time for_round = round_ ? retry_at_ : machine_.deadline();
+      const Time for_round = std::min(storage_due_at_, round_ ? kNever : machine_.deadline());
       poller_.wait(std::min({for_round, callers_.deadline(), reloader_.deadline()}));
       const Time now = os::now();
       machine_.set_time(now);
@@ -51,8 +62,9 @@ class Server final : private Reloader::Host, private os::Poller::Handler {
       reloader_.on_time(now);
       if (!round_) begin_round();
       name_probes_.flush();
-      if (now >= retry_at_) commit();
+      if (now >= storage_due_at_) machine_.is_loaded() ? commit() : try_to_lead();
     }
+    return outcome_;
   }
 
   bool has_blocking_job() { return committer_.is_busy() || reloader_.is_busy(); }
@@ -68,52 +80,85 @@ class Server final : private Reloader::Host, private os::Poller::Handler {
   }
 
   void begin_round() {
-    log_dispute();
     round_ = machine_.take_round();
-    if (round_->batch.empty()) return deliver();
+    const bool must_lead =
+        storage_.is_shared() && (!round_->said.empty() || machine_.now() >= storage_due_at_);
+    if (!machine_.is_loaded() || (round_->batch.empty() && !must_lead)) return deliver();
     commits_.began = os::now();
     commit();
   }
 
-  void deliver() { callers_.deliver(std::exchange(round_, std::nullopt)->said); }
+  void deliver() {
+    log_dispute();
+    callers_.deliver(std::exchange(round_, std::nullopt)->said);
+  }
+
+  template <class Work, class Then>
+  void use_storage(Work work, Then then) {
+    storage_due_at_ = kNever;
+    std::ignore = committer_.submit([this, work, then] {
+      committer_.hand_back([this, then, result = work()] {
+        if (!result || storage_.is_shared()) storage_due_at_ = os::now() + tick_;
+        note_health(result ? nullptr : &result.error());
+        commits_.rows = storage_.rows();
+        (this->*then)(result);
+      });
+    });
+  }
 
   void commit() {
-    retry_at_ = kNever;
-    std::ignore = committer_.submit([this] {
-      committer_.hand_back([this, done = storage_.commit(round_->batch)] { on_committed(done); });
-    });
+    use_storage([this] { return storage_.commit(round_->batch); }, &Server::on_committed);
+  }
+  void try_to_lead() {
+    use_storage([this] { return storage_.load(); }, &Server::on_loaded);
   }
 
   // The Machine is ahead of the storage, so it says nothing more until that very batch is stored.
   void on_committed(const Result<>& done) {
+    if (!done && done.error().code != ErrorCode::kCancelled) return;
+    const Duration took = os::now() - std::exchange(commits_.began, kNever);
     if (!done) {
-      ++commits_.failed;
-      if (!std::exchange(commits_.is_failing, true)) {
-        log::warn("storage_failed", "the catalog answers nothing until it can write",
-                  {{"error", done.error().message}});
-      }
-      retry_at_ = os::now() + tick_length(machine_.options().timeout);
-      return;
+      log::warn("deposed", done.error().message);
+      round_.reset();
+      return machine_.unload();
     }
-    if (std::exchange(commits_.is_failing, false))
-      log::info("storage_back", "the catalog writes again");
-    ++commits_.done;
-    commits_.time += os::now() - std::exchange(commits_.began, kNever);
-    commits_.rows = storage_.rows();
+    if (!round_->batch.empty()) {
+      ++commits_.done;
+      commits_.time += took;
+    }
     deliver();
+  }
+
+  void on_loaded(const Result<Rows>& rows) {
+    const ErrorCode code = rows ? ErrorCode{} : rows.error().code;
+    if (code == ErrorCode::kCancelled || code == ErrorCode::kNodeUnreachable) return;
+    outcome_ = load_into(machine_, rows);
+    if (!outcome_) is_stopping_ = true;
+    if (outcome_) log::info("leading", "this catalog now answers the nodes");
+  }
+
+  void note_health(const Error* error) {
+    const bool has_failed = error != nullptr && error->code != ErrorCode::kCancelled;
+    if (has_failed) ++commits_.failed;
+    if (std::exchange(commits_.is_failing, has_failed) == has_failed) return;
+    if (!has_failed) return log::info("storage_back", "the storage works again");
+    log::warn("storage_failed", "the catalog answers nothing until its storage works",
+              {{"error", error->message}});
   }
 
   void log_dispute() {
     const std::optional<Address> disputer = machine_.disputer();
     if (std::exchange(is_disputed_, disputer.has_value()) || !disputer) return;
-    log::warn("catalog_old",
-              machine_.history().is_outdated
-                  ? "a node has seen more than --dir has, so this copy will never serve again"
-                  : "a node has followed another copy of --dir; nobody is served while it runs",
-              {{"node", disputer->port == 0 ? "" : disputer->to_string()}});
+    log::warn(
+        "catalog_old",
+        machine_.history().is_outdated
+            ? "a node has seen more than is stored, so this copy will never serve again"
+            : "a node has followed another copy of this catalog; nobody is served while it runs",
+        {{"node", disputer->port == 0 ? "" : disputer->to_string()}});
   }
 
   const bool is_slurm_task_;
+  const Duration tick_;
   Machine& machine_;
   Storage& storage_;
   os::Poller poller_;
@@ -122,7 +167,8 @@ class Server final : private Reloader::Host, private os::Poller::Handler {
   Callers callers_;
   Reloader reloader_;
   std::optional<Machine::Round> round_;  // It is being committed.
-  Time retry_at_ = kNever;
+  Time storage_due_at_ = machine_.is_loaded() ? kNever : Time();
+  Result<> outcome_;
   Commits commits_;
   bool is_disputed_ = false;
   bool is_stopping_ = false;
@@ -131,9 +177,16 @@ class Server final : private Reloader::Host, private os::Poller::Handler {
   std::optional<status::HttpServer> http_;
 };
 
+Result<std::unique_ptr<Storage>> open_storage(const ServerOptions& options) {
+  if (!options.dir.empty()) return open_directory(options.dir, !options.skips_syncs);
+  auto client = EtcdClient::make(options.etcd);
+  if (!client) return fail(client.error());
+  return open_etcd(options.etcd, std::move(*client));
+}
+
 Result<int> serve(const ServerOptions& options) {
   os::Fd hangups = os::watch_hangups();
-  auto storage = open_directory(options.dir, !options.skips_syncs);
+  auto storage = open_storage(options);
   if (!storage) return fail(storage.error());
   Result<Resources> resources = acquire_ports(options.shared);
   if (!resources) return fail(resources.error());
@@ -141,46 +194,54 @@ Result<int> serve(const ServerOptions& options) {
   Machine machine({settings.timeout, options.retire_after, settings.incarnation,
                    settings.wall_offset, !options.has_timeout},
                   os::now());
-  {
-    const Result<Rows> rows = (*storage)->load();
-    if (!rows) return fail(rows.error());
-    if (const Result<> loaded = machine.load(*rows); !loaded) {
-      return fail(ErrorCode::kSystem,
-                  fmt::format("cannot use --dir {}: {}", options.dir, loaded.error().message));
-    }
+  if (!(*storage)->is_shared()) {
+    if (auto loaded = load_into(machine, (*storage)->load()); !loaded) return fail(loaded.error());
   }
-  machine.set_time(os::now());
-  machine.await_witnesses();
   if (auto begun = start_listening(options.shared, *resources); !begun) return fail(begun.error());
   const std::string name = os::local_end(resources->listening.get()).to_string();
   Server server(options.shared, *resources, std::move(hangups), machine, **storage);
   log::info("ready", "the catalog is ready",
             {{"catalog", name},
-             {"cluster", fmt::format("{:016x}", machine.history().cluster)},
-             {"revision", std::to_string(machine.history().revision)},
              {"http", resources->http_name},
              {"encrypt", resources->keyring.encrypts ? "yes" : "no"},
              {"version", PLASMID_VERSION}});
   log::flush();
   os::notify_supervisor("READY=1");
-  server.run();
+  if (const Result<> outcome = server.run(); !outcome) return fail(outcome.error());
   log::info("stopped", "the catalog has stopped");
   // A disk may hang, and nothing that is being written has been confirmed.
   if (!log::flush() || server.has_blocking_job()) std::_Exit(0);
   return 0;
 }
 
+// With both a directory and etcd, the cluster moves from the one to the other.
+Result<> initialize(const ServerOptions& options) {
+  if (sodium_init() < 0) return fail(ErrorCode::kSystem, "cannot get random numbers");
+  Batch first = Machine::first_batch(os::unpredictable<std::uint64_t>());
+  if (options.etcd.urls.empty()) return make_directory(options.dir, first, !options.skips_syncs);
+  auto client = EtcdClient::make(options.etcd);
+  if (!client) return fail(client.error());
+  if (options.dir.empty()) return make_in_etcd(options.etcd, std::move(*client), first);
+  const auto directory = open_directory(options.dir, true);
+  if (!directory) return fail(directory.error());
+  const Result<Rows> rows = (*directory)->load();
+  if (!rows) return fail(rows.error());
+  first.rows = {rows->begin(), rows->end()};
+  return make_in_etcd(options.etcd, std::move(*client), first).and_then([&] {
+    return retire_directory(options.dir);
+  });
+}
+
 }  // namespace
 
-Result<int> run_server(const ServerOptions& options) {
+Result<int> run_server(ServerOptions options) {
   const auto refuse = [](const char* why) { return fail(ErrorCode::kInvalidArgument, why); };
-  if (options.dir.empty()) return refuse("--dir is required");
+  const bool has_etcd = !options.etcd.urls.empty();
+  if (options.dir.empty() && !has_etcd) return refuse("--dir or --etcd is required");
+  options.etcd.timeout = options.shared.timeout;
   std::signal(SIGXFSZ, SIG_IGN);  // The write then fails, as on a full disk.
-  if (options.initializes) {
-    if (sodium_init() < 0) return fail(ErrorCode::kSystem, "cannot get random numbers");
-    const Batch first = Machine::first_batch(os::unpredictable<std::uint64_t>());
-    return make_directory(options.dir, first, !options.skips_syncs).map([] { return 0; });
-  }
+  if (options.initializes) return initialize(options).map([] { return 0; });
+  if (!options.dir.empty() && has_etcd) return refuse("give --dir or --etcd, and not both");
   if (options.shared.listen.empty()) return refuse("--listen is required, unless with --init");
   Result<int> served;
   try {

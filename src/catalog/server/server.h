@@ -1,6 +1,7 @@
 // The entry to `plasmid catalog`, which gives a Machine its sockets and its storage.
 #pragma once
 
+#include "catalog/server/storage.h"
 #include "node/node.h"
 
 namespace plasmid::catalog {
@@ -10,6 +11,10 @@ struct ServerOptions {
   // is_slurm_task.
   NodeOptions shared;
   std::string dir;
+  // In place of `dir`, so that another catalog takes over if this one's machine is lost. Off
+  // because somebody has to run etcd. Turn it on if the cluster must outlive any one machine. See
+  // journal/catalog-etcd.md.
+  EtcdOptions etcd;
   bool has_timeout = false;  // Or else it takes that of its nodes.
   bool initializes = false;
   // Never waits for the disk, which saves an fsync in each commit and three in --init. Off because
@@ -20,6 +25,6 @@ struct ServerOptions {
 };
 
 // Serves until SIGTERM or SIGINT, and gives the exit status.
-Result<int> run_server(const ServerOptions& options);
+Result<int> run_server(ServerOptions options);
 
 }  // namespace plasmid::catalog

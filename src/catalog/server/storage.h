@@ -4,6 +4,7 @@
 #include <memory>
 #include <string>
 
+#include "base/time.h"
 #include "catalog/rows.h"
 #include "plasmid/error.h"
 
@@ -13,15 +14,32 @@ class Storage {
  public:
   virtual ~Storage() = default;
 
+  // Makes this process the leader, and gives all rows. After Cancelled, another process leads.
+  // After that or NodeUnreachable, it is to ask again in a tick.
   virtual Result<Rows> load() = 0;
-  // Returns once the batch would survive a power cut. After an error it may be given again.
+  // Returns once the batch would survive a power cut. After Cancelled, another process leads.
+  // REQUIRES: after any other error, the same batch is given again.
   virtual Result<> commit(const Batch& batch) = 0;
+
   virtual std::uint64_t rows() const = 0;
+  // If so, empty batches too must be committed, and one at least in every tick.
+  virtual bool is_shared() const { return false; }
 };
 
 // Fails unless `dir` is empty or missing. If it is interrupted, it may be repeated.
 Result<> make_directory(const std::string& dir, const Batch& first, bool syncs);
 // The directory is this object's alone for as long as it exists.
 Result<std::unique_ptr<Storage>> open_directory(const std::string& dir, bool syncs);
+// Keeps any catalog from starting there again.
+Result<> retire_directory(const std::string& dir);
+
+struct EtcdOptions {
+  std::vector<std::string> urls;
+  std::string prefix = "/plasmid";
+  std::string ca_file;
+  std::string cert_file;
+  std::string key_file;
+  Duration timeout{};
+};
 
 }  // namespace plasmid::catalog

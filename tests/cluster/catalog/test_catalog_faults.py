@@ -108,6 +108,7 @@ def test_a_full_disk_confirms_nothing_until_there_is_room(catalog, cleanup):
 @pytest.mark.parametrize("crashes", [False, True])
 def test_a_disk_that_cannot_sync_confirms_nothing(catalog, cleanup, scratch, crashes):
     preload, switch = build_preload("failing_sync.cc", scratch), scratch / "fail"
+    catalog.command.remove("--no-sync")
     catalog.init().start("env", f"LD_PRELOAD={preload}", f"FAIL_WHILE={switch}")
     load = start_load(catalog, cleanup)
     switch.touch()
