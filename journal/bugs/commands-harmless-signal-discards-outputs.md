@@ -1,6 +1,6 @@
 # A signal that only asks for progress costs a run its outputs
 
-Status: has no fix, and is now a documented rule with an option.
+Status: has no fix, and is now a documented rule with an option. An independent tester (a model) has checked the argument.
 
 **Who found it.** An independent tester (a model).
 
