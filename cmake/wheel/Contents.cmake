@@ -16,7 +16,7 @@ function(ship_licence name file)
 endfunction()
 
 foreach(library libboost1.81 libcli11 libexpected libfmt libsodium libspdlog libtomlplusplus
-                libsqlite3 libxxhash nlohmann-json3)
+                libcurl4-openssl libsqlite3 libxxhash nlohmann-json3)
   ship_licence(${library} /usr/share/doc/${library}-dev/copyright)
 endforeach()
 ship_licence(libssl ${PLASMID_OPENSSL}/usr/share/doc/libssl-dev/copyright)
