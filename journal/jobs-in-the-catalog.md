@@ -23,6 +23,7 @@ The near misses had cost ten bug pages, and each added a mechanism: debts, relay
 
 **Absence is proof only on a history that has the thing.** The catalog keeps nothing of an ended job or a wholly freed share, so "unknown" must mean "ended". A catalog that was restored from a backup says the same of all that is younger.
 So a share's description carries the catalog's position at its opening, a question carries that, and a copy is dropped only if the catalog's history has that position.
+A holder also shows that position when it next dials, which stops a catalog that lacks it. Without that, a tester's holders that had been cut off from the catalog accepted the backup, and `refs` called their job ended.
 A node that knows a share only from a ref has no position. It drops nothing. As the steward, it answers `ObjectFreed` in place of `ObjectLost`, once a roll call has found no copy.
 
 ## The options

@@ -65,7 +65,8 @@ void Orphans::note_open_uses() {
 }
 
 bool Orphans::is_orphan(JobId job) const {
-  return ledger_.unused_for(job) > round_length(cluster_.context.settings) * kRoundsInOrphanTime;
+  return ledger_.living(job) != nullptr &&
+         ledger_.unused_for(job) > round_length(cluster_.context.settings) * kRoundsInOrphanTime;
 }
 
 // A shortage may last, so a search that finds nothing is not repeated at once.

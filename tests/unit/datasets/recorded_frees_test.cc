@@ -118,6 +118,22 @@ TEST_F(RecordedFrees, AreNotInferredFromACatalogThatIsOlderThanTheShare) {
   EXPECT_EQ(cluster_.read(0, key_), kSuccess);
 }
 
+TEST(OldCatalogs, AreRefusedByAHolderThatKnowsALaterShareOnlyFromItsFounder) {
+  Cluster cluster(2);
+  cluster.pass(kTimeout);
+  const catalog::Rows backup = cluster.catalog().disk;
+  cluster[1].is_cut_from_catalog = true;
+  ASSERT_EQ(cluster.put(0, key_of(2)), kSuccess);
+  cluster.kill(0);
+  cluster.kill_catalog();
+  cluster.catalog().disk = backup;
+  cluster.catalog().start(cluster.now());
+  cluster[1].is_cut_from_catalog = false;
+  cluster.pass(3 * kTimeout);
+  EXPECT_EQ(cluster[1].core().catalog().failure().cause, Cause::kCatalogOld);
+  EXPECT_EQ(cluster.read(1, key_of(2)), kSuccess);
+}
+
 TEST_F(RecordedFrees, AreNotNeededToCleanUpAfterAFailedPut) {
   const Key failed = key_of(3, 1);
   ASSERT_EQ(cluster_.put(0, key_of(3)), kSuccess);
