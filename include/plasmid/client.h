@@ -441,9 +441,8 @@ class Client {
   // Ends the objects, whoever owns them. Views that were already handed out stay valid.
   // Freeing twice, or after the owner has ended, is not an error. A silent owner is.
   [[nodiscard]] Result<> free(std::span<const Ref> refs, const Wait& wait = {});
-  // free() without blocking. If it `needs_most`, the free of a job's object fails on the smaller
-  // side of a cut. That is for a caller whose reads heed the statistic `out_of_touch`.
-  [[nodiscard]] PendingFree start_free(std::span<const Ref> refs, bool needs_most = false);
+  // free() without blocking.
+  [[nodiscard]] PendingFree start_free(std::span<const Ref> refs);
 
   // The nodes that the owner has recorded as holders.
   [[nodiscard]] Result<std::vector<Address>> locations(const Ref& ref, const Wait& wait = {});

@@ -195,8 +195,8 @@ class Store {
     unwrap(blocking(timeout, free, refs.size() <= kFewObjects));
   }
 
-  PendingFree start_free(nb::handle objects, bool needs_most) {
-    return client_->start_free(one_or_many_refs(objects), needs_most);
+  PendingFree start_free(nb::handle objects) {
+    return client_->start_free(one_or_many_refs(objects));
   }
 
   std::vector<std::string> locations(nb::handle object, Timeout timeout) {
@@ -294,7 +294,7 @@ void bind_writing(nb::class_<Store>& store) {
            "Returns a new ref, owned by this worker, to the same bytes on this node.\n\n"
            "Nothing is copied, though the object is fetched if it is not here. The new object\n"
            "outlives the first and its owner. With `job`, it is that job's, and gets its copies.")
-      .def("_start_free", &Store::start_free, "refs"_a, "needs_most"_a = false)
+      .def("_start_free", &Store::start_free, "refs"_a)
       .def("free", &Store::free, "refs"_a, timeout_argument(),
            "Ends one object or many, whoever owns them. Every copy goes.\n\n"
            "Views that were already handed out stay valid. Freeing twice is not an error.");

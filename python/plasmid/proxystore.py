@@ -151,7 +151,7 @@ class Connector:
         if not key.file:
             store = self._connected()
             if ref := self._ref(key):
-                store._start_free(ref, needs_most=True).wait()
+                store.free(ref)
             if doubts := _doubts_of(store):
                 raise doubts.pop()
             return None

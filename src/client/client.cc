@@ -222,7 +222,7 @@ Result<> PendingFree::wait(const Wait& wait) {
   return failure ? fail(describe(failure, firsts[batch].id)) : Result<>();
 }
 
-PendingFree Client::start_free(std::span<const Ref> refs, bool needs_most) {
+PendingFree Client::start_free(std::span<const Ref> refs) {
   auto pending = std::make_unique<PendingFree::State>(state_->session);
   std::vector<std::pair<const Ref*, Frees::Batch>> batches;
   Map<OwnerId, std::size_t> open_batch;
@@ -230,8 +230,7 @@ PendingFree Client::start_free(std::span<const Ref> refs, bool needs_most) {
     const auto [batch, is_new] = open_batch.try_emplace(ref.id.owner);
     if (is_new || batches[batch->second].second.numbers.size() == wire::kMostItems) {
       batch->second = batches.size();
-      batches.emplace_back(&ref,
-                           Frees::Batch{wire::route_of(ref), {}, ref.is_of_job(), needs_most});
+      batches.emplace_back(&ref, Frees::Batch{wire::route_of(ref), {}, ref.is_of_job()});
     }
     batches[batch->second].second.numbers.push_back(ref.id.number);
   }

@@ -36,7 +36,7 @@ void Frees::send(const Part& part) {
   const Batch& batch = jobs_.at(part.call).batches[part.batch];
   const wire::Tag tag = next_tag_++;
   const std::size_t start = outbox_.size();
-  wire::append(outbox_, wire::Free{batch.owner, tag, batch.needs_most}, batch.numbers);
+  wire::append(outbox_, wire::Free{batch.owner, tag}, batch.numbers);
   throttle_.add(tag, outbox_, start);
   sent_.emplace(tag, part);
 }

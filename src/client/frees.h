@@ -23,7 +23,6 @@ class Frees {
     wire::Route owner;
     std::vector<std::uint64_t> numbers{};  // At most wire::kMostItems.
     bool is_lasting = false;               // No worker's end would free them.
-    bool needs_most = false;
   };
 
   // What the caller of a free is told. The outcome's value is the index of the batch that failed.

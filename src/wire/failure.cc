@@ -85,7 +85,6 @@ std::string_view explain(Cause cause) {
       return "the node there has not been admitted by the catalog, or has lost its name to another";
     case Cause::kNotJoined:
       return "it has not joined its cluster yet; check that the catalog in its --join runs";
-    case Cause::kOutnumbered:
     case Cause::kUnlisted:
       return "try again, or `plasmid remove` the nodes that will not return";
     default:
@@ -100,8 +99,6 @@ std::string_view pattern(const Failure& failure) {
   if (failure.is_of_catalog()) return "object {0} needs the catalog at {1}: {2}";
   if (failure.cause == Cause::kTooFewNodes) return "object {0} could not be copied from {1}: {2}";
   if (failure.cause == Cause::kNotJoined) return "object {0} cannot be looked for from {1}: {2}";
-  if (failure.cause == Cause::kOutnumbered)
-    return "the free of object {0} may go unheard, since {1} reaches too few members; {2}";
   if (failure.cause == Cause::kUnlisted)
     return "the holders of object {0} are unknown without {1}; {2}";
   switch (failure.code) {

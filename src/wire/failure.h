@@ -35,7 +35,6 @@ enum class Cause : std::uint8_t {
   kOtherCluster,
   kNotBooked,  // The node has no room to spare, and the call has booked none there.
   kNotJoined,
-  kOutnumbered,
   kUnlisted,  // A list of holders may be short without that node.
   kCatalogAway,
   kCatalogOld,    // Its history lacks what some node has seen.

@@ -151,7 +151,6 @@ struct Free {
   using Item = std::uint64_t;
   Route route;
   std::uint64_t tag;
-  std::uint64_t needs_most = 0;  // From a worker. See Client::start_free().
 };
 
 // Its items are the nodes that may hold a copy and have not confirmed the free.

@@ -344,10 +344,7 @@ Result<> Client::free_dataset(std::string_view name, const Wait& wait) {
     return fail(ErrorCode::kStoreFull, "the node has no memory left for more frees at once");
   }
   if (!done->items.front().failure) return {};
-  return fail(ErrorCode::kNodeUnreachable,
-              fmt::format("no other node answers {}, which will go on telling them; if it has only "
-                          "just started, check its --join",
-                          state_->session->node()));
+  return fail(not_sent(done->items.front().failure));
 }
 
 }  // namespace plasmid

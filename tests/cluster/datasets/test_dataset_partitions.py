@@ -133,7 +133,8 @@ def test_a_free_that_no_other_node_hears_says_so_and_takes_effect_later(start_te
     holder, other = testbed.connect(0), testbed.connect(1)
     name = datasets.put(holder, directory, copies=1)
     heal = testbed.separate(1, [0, network.CATALOG])
-    with raises_in_time(plasmid.NodeUnreachable, testbed):
+    with raises_in_time(plasmid.NodeUnreachable, testbed) as raised:
         datasets.free(other, name)
+    raised.match("catalog")
     heal()
     wait_until_empty(holder)

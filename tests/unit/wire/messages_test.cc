@@ -68,7 +68,7 @@ const Table kOfOwners{
     {35, {40, 0}},    // Dropped
     {36, {48, 8}},    // Locate
     {37, {48, 20}},   // Located
-    {38, {48, 8}},    // Free
+    {38, {40, 8}},    // Free
     {39, {40, 18}},   // Freed
     {40, {16, 0}},    // OwnerGone
     {41, {40, 16}},   // Lookup
