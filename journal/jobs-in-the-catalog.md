@@ -45,7 +45,7 @@ Only the chosen ones were built. The counts are for 1,000 nodes, 80 short jobs a
 | Every holder follows its shares | 32 million subscriptions | Too many |
 | Only the steward, as first designed | 32,000 | A holder serves for a timeout and more while the steward is dead, and for good if their link is cut |
 | The caller tells every member when the steward fails | A million messages in a tick, if all free a dead node's objects | This was O12 of [jobs](jobs.md) |
-| **The steward, and the catalog announces when that fails** | One message to each node in `T/80` at most, for all callers | It replaces relays, detours and passing on |
+| **The steward, and the catalog announces when that fails** | 20,000 messages a second at most, for all callers | It replaces relays, detours and passing on |
 
 | What stops a repeated make | Outcome |
 |---|---|
@@ -59,5 +59,6 @@ Only the chosen ones were built. The counts are for 1,000 nodes, 80 short jobs a
 - The ref of a job in another cluster gives `ObjectFreed`, since it looks like one whose job has ended. The name of a freed dataset gives `ObjectLost` once its share is forgotten, since it looks like a mistyped one.
 
 ## Wrong guesses
+- **That announcements could be a fixed `T/80` apart.** A loop of frees that each need one then ran at eight a second, even on one node. The pause is now 50 µs for each node.
 - **That the steward could act on the catalog's notice at once.** The notice overtakes the caller's own `Free`, which then finds no records, and is answered before any holder has obeyed, with no silent one named. Hence the wait in F2.
 - **That the catalog could count `--orphan-time` from the last report.** Nodes may have different values, so one that reports every four minutes would lose its job to a holder that waits two seconds. A report is therefore a lease.

@@ -204,7 +204,8 @@ void JobsPart::advance_clock() {
 // One message to each node serves all who ask meanwhile. Otherwise a dead steward would have every
 // node's frees go to every other node singly.
 void JobsPart::announce() {
-  announce_at_ = host_.now() + (tick_length(host_.options().timeout) / 4);
+  constexpr std::chrono::microseconds kPauseForNode{50};
+  announce_at_ = host_.now() + std::min<Duration>(kPauseForNode * (std::ssize(nodes_) - 1), tick_length(host_.options().timeout));
   ++announcements_;
   save_counters();
   for (const auto& [session, node] : nodes_)

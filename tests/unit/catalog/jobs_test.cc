@@ -152,7 +152,7 @@ TEST_F(CatalogJobs, AgeOnlyWhileTheCatalogRunsAndHears) {
 }
 
 TEST_F(CatalogJobs, AnnouncementsShareMessagesAndAreCounted) {
-  watch(9, {kStandingJob});
+  for (const int life : {8, 9}) watch(life, {kStandingJob});
   const Buffer frees = encoded(wire::AnnounceFrees{}, {{OwnerId{0x101}, {0, 1, 2}}});
   for (int life = 1; life < 6; ++life)
     EXPECT_EQ(ask<wire::SharesNoted>(life, frees).size(), life == 1 ? 1 : 0);
