@@ -86,7 +86,7 @@ TEST_F(MissedFree, OutlastsItsNodesRestartOnFullHeaps) {
   EXPECT_EQ(primaries_after(2000), 0);
 }
 
-// A recorder keeps a bit for each dataset of the share.
+// A node keeps a bit for each dataset of the share.
 TEST_F(MissedFree, ThousandsOnAFullHeapAllHoldAndTakeLittle) {
   constexpr std::uint32_t kCount = 2000;
   Cluster cluster(4, {.store_bytes = 16 * kMiB, .gauge = gauge()});
@@ -98,8 +98,11 @@ TEST_F(MissedFree, ThousandsOnAFullHeapAllHoldAndTakeLittle) {
     ASSERT_EQ(cluster.finish(1, cluster[1].free(key_of(1, number))), kSuccess);
   }
   const OwnerId share = wire::named_by(cluster.name_for(key_of(1))).share.owner;
-  EXPECT_LE(cluster[0].core().transfer().roster().shares().find(share)->freed.runs().size(),
-            (kCount / NumberSet::kWordBits) + 1);
+  for (const int number : {0, 1, 3}) {
+    const Share* known = cluster[number].core().transfer().roster().shares().find(share);
+    ASSERT_TRUE(known != nullptr || number == 0);
+    EXPECT_LE(known == nullptr ? 0 : known->freed.run_count(), (kCount / NumberSet::kWordBits) + 1);
+  }
   cluster.restart(1);
   cluster.restart(2);
   cluster.reset_link(0, 3);
@@ -123,7 +126,6 @@ TEST_F(MissedFree, RecordsThatFillAHeapFailNoFreeThatAllHearInTime) {
   EXPECT_EQ(cluster_.finish(1, tag), kSuccess);
 }
 
-// Of its four recorders, only one lasts.
 TEST_F(MissedFree, IsHeardOfThoughMostNodesHaveRestarted) {
   Cluster cluster(8, {.gauge = gauge()});
   const Key key = key_of(1);
