@@ -6,6 +6,7 @@
 #include <ranges>
 
 #include "base/timeouts.h"
+#include "catalog/members_part.h"
 #include "catalog/shares_part.h"
 #include "wire/repair_messages.h"
 
@@ -25,6 +26,19 @@ bool is_valid_use(std::int64_t use_ns) {
 const wire::JobInfo* JobsPart::living(JobId id) const {
   const auto found = jobs_.find(id);
   return found == jobs_.end() ? wire::built_in_job(id) : &found->second.info;
+}
+
+bool JobsPart::is_of_this_cluster(OwnerId share) {
+  constexpr std::uint64_t kMostNumbersOfLife = 1 << 28;
+  const MembersPart& members = host_.members();
+  if (std::exchange(numbered_at_, members.version()) != members.version()) {
+    first_numbers_.clear();
+    for (const auto& [life, row] : members.lives())
+      first_numbers_.insert(wire::first_number_of(life));
+  }
+  const std::uint64_t number = wire::number_of(share);
+  const auto after = first_numbers_.upper_bound(number);
+  return after != first_numbers_.begin() && number - *std::prev(after) < kMostNumbersOfLife;
 }
 
 std::vector<JobId> JobsPart::driven_from(std::uint64_t incarnation) const {
@@ -205,7 +219,8 @@ void JobsPart::advance_clock() {
 // node's frees go to every other node singly.
 void JobsPart::announce() {
   constexpr std::chrono::microseconds kPauseForNode{50};
-  announce_at_ = host_.now() + std::min<Duration>(kPauseForNode * (std::ssize(nodes_) - 1), tick_length(host_.options().timeout));
+  announce_at_ = host_.now() + std::min<Duration>(kPauseForNode * (std::ssize(nodes_) - 1),
+                                                  tick_length(host_.options().timeout));
   ++announcements_;
   save_counters();
   for (const auto& [session, node] : nodes_)

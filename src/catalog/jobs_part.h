@@ -26,6 +26,8 @@ class JobsPart final : public Part {
     for (const JobId id : {kStandingJob, wire::kDatasetJob}) visit(*wire::built_in_job(id));
     for (const auto& [id, job] : jobs_) visit(job.info);
   }
+  // Whether a life that the catalog remembers has numbered that share of a job.
+  bool is_of_this_cluster(OwnerId share);
   // These two are of the jobs whose drivers are workers of that incarnation.
   std::string names_of_driven(std::uint64_t incarnation) const;
   void end_driven(std::uint64_t incarnation);
@@ -63,6 +65,8 @@ class JobsPart final : public Part {
   Host& host_;
   std::map<JobId, Job> jobs_;
   Map<std::uint64_t, Maker> makers_;
+  std::set<std::uint64_t> first_numbers_;  // Of all lives, as of that version of the members.
+  std::uint32_t numbered_at_ = 0;
   std::map<SessionId, Address> nodes_;
   std::map<SessionId, std::vector<JobId>> untold_;
   // The time for which a catalog has run, and has heard from some node.

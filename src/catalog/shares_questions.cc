@@ -86,7 +86,8 @@ void SharesPart::answer(const Call& call, const wire::In<wire::AskFrees>& ask) {
     const auto [id, known_at] = ask.items[head.done];
     Share* share = find_in(shares_, id);
     if (share == nullptr) {
-      if (known_at == wire::CatalogPosition{} || host_.has_in_history(known_at))
+      if (known_at == wire::CatalogPosition{} ? host_.jobs().is_of_this_cluster(id)
+                                              : host_.has_in_history(known_at))
         items.push_back({id});
       continue;
     }

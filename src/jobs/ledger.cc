@@ -3,17 +3,8 @@
 #include <algorithm>
 #include <ranges>
 
-#include "wire/dataset_names.h"
-
 namespace plasmid::jobs {
 namespace {
-
-// It never comes near the numbers of datasets' shares.
-std::uint64_t draw_first_number(const Settings& settings) {
-  const std::array<std::uint64_t, 2> life{settings.incarnation, hash_value(settings.self)};
-  Random random(checksum_of(bytes_of(life)));
-  return 1 + random.below(wire::number_of(OwnerId{wire::kImageShareBit}) / 64 * 63);
-}
 
 std::vector<JobId> take_some(std::set<JobId>& ids) {
   std::vector<JobId> some;
@@ -25,7 +16,7 @@ std::vector<JobId> take_some(std::set<JobId>& ids) {
 }  // namespace
 
 Ledger::Ledger(Cluster& cluster)
-    : cluster_(cluster), first_number_(draw_first_number(cluster.context.settings)) {
+    : cluster_(cluster), next_number_(wire::first_number_of(cluster.context.settings.incarnation)) {
   cluster.catalog.follow(*this);
 }
 

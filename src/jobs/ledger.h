@@ -27,9 +27,6 @@ class Ledger final : private catalog::Follower {
   bool has_living() const { return !jobs_.empty(); }
   // For a new job or share.
   std::uint64_t take_number() { return next_number_++; }
-  bool has_made(OwnerId share) const {
-    return first_number_ <= wire::number_of(share) && wire::number_of(share) < next_number_;
-  }
 
   // For workers' calls. The Ledger has taken in the reply before `then` is called.
   catalog::Pending make(const wire::JobInfo& job, OnReply then);
@@ -82,8 +79,7 @@ class Ledger final : private catalog::Follower {
   bool is_connected(OwnerId creator) const;
 
   Cluster& cluster_;
-  const std::uint64_t first_number_;
-  std::uint64_t next_number_ = first_number_;
+  std::uint64_t next_number_;
   std::uint64_t makes_ = 0;
   std::map<JobId, Entry> jobs_;
   std::set<std::pair<OwnerId, JobId>> made_here_;  // Those that end with a worker.

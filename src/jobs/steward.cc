@@ -163,12 +163,6 @@ bool Steward::may_be_with_a_newcomer(std::uint64_t number) const {
          });
 }
 
-// A dataset's name may be mistyped, and the catalog of a cluster of one ends with its node.
-bool Steward::is_over() const {
-  return share_.is_unknown && !wire::has_images(share_.id) &&
-         (!cluster_.catalog.is_embedded() || cluster_.tools.jobs->ledger().has_made(share_.id));
-}
-
 // An answer is final only if the object is freed, or a roll call has missed it. An heir must have
 // asked the catalog too, if that is there.
 void Steward::on_lookup(const wire::In<wire::Lookup>& lookup) {
@@ -188,7 +182,7 @@ void Steward::on_lookup(const wire::In<wire::Lookup>& lookup) {
       if (listing.fate == wire::Fate::kFreed) listing.fate = wire::Fate::kLive;
       if (!roll_.has_missed(number) || may_be_with_a_newcomer(number) || lacks_frees)
         listing.is_complete = 0;
-      if (listing.is_complete != 0 && is_over()) listing.fate = wire::Fate::kFreed;
+      if (listing.is_complete != 0 && share_.is_unknown) listing.fate = wire::Fate::kFreed;
       has_verdict = has_verdict || listing.is_complete != 0;
       missing.push_back(number);
     }
@@ -245,7 +239,7 @@ bool Steward::on_message(const wire::Message& message) {
   }
   if (const auto locate = message.as<wire::Locate>(); locate && !is_founder_) {
     const auto is_freed = [this](std::uint64_t number, bool is_known = true) {
-      return share_.is_freed(number) || (!is_known && is_over());
+      return share_.is_freed(number) || (!is_known && share_.is_unknown);
     };
     // A member that has not been counted may have the copies, and the caller then asks them all.
     const bool knows =

@@ -77,7 +77,6 @@ class Steward : public Agenda<Steward>::Entry {
   bool keep_what_fits(std::vector<wire::Holding>& holdings);
   bool on_message(const wire::Message& message);
   bool may_be_with_a_newcomer(std::uint64_t number) const;
-  bool is_over() const;
   void on_lookup(const wire::In<wire::Lookup>& lookup);
   bool on_leaving(wire::In<wire::Leaving> leaving);
   bool pass_on(const wire::Message& message);

@@ -5,6 +5,7 @@
 #include <cstdint>
 
 #include "wire/catalog_messages.h"
+#include "wire/dataset_names.h"
 #include "wire/job_calls.h"
 #include "wire/share_messages.h"
 
@@ -17,6 +18,11 @@ inline OwnerId share_of(std::uint64_t number, std::uint8_t copies) {
   return OwnerId{(number << 8U) | copies};
 }
 inline std::uint64_t number_of(OwnerId share) { return static_cast<std::uint64_t>(share) >> 8U; }
+
+// Where that life's counter starts. It never comes near the numbers of datasets' shares.
+inline std::uint64_t first_number_of(std::uint64_t incarnation) {
+  return 1 + (checksum_of(bytes_of(incarnation)) % (number_of(OwnerId{kImageShareBit}) / 64 * 63));
+}
 
 inline constexpr std::size_t kMostJobsAtOnce = 4096;
 

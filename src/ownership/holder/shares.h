@@ -39,7 +39,7 @@ struct Share {
   wire::JobInfo job{};                // Its id is zero until some node has described the share.
   wire::CatalogPosition opened_at{};  // Or later. It comes with the description.
   bool has_ended = false;             // With its job, or since all its objects are freed.
-  bool is_unknown = false;            // To the catalog. It has ended, unless it has never been.
+  bool is_unknown = false;            // To the catalog, though one of its members has made it.
   bool has_frees = false;             // The catalog has told this node all of them, and goes on to.
   NumberSet freed;                    // Those that this node has heard of.
   Time checked_at = Time::min();

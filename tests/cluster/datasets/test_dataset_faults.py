@@ -151,6 +151,16 @@ def test_a_cached_copy_is_promoted_when_the_only_primary_dies(cluster, here, the
     wait_until(lambda: any(at.stats()["dataset_primaries"] for at in (there, third)), "it is saved")
 
 
+def test_one_of_the_promoted_copies_stays_once_the_primary_is_down(start_cluster, directory):
+    cluster = start_cluster(3, timeout=TIMEOUT)
+    here, there, third = map(cluster.connect, range(3))
+    read_dataset(there, name := datasets.put(here, directory, copies=1))
+    cluster.nodes[0].kill()
+    assert read_dataset(third, name) == TREE
+    wait_until(lambda: len(there.nodes()) == len(third.nodes()) == 2, "it is down")
+    wait_for_primaries(there, name, 1, ls_in_reach)
+
+
 def test_a_put_fails_and_leaves_nothing_with_too_few_nodes(start_cluster, directory):
     cluster = start_cluster(3, store="16MiB", timeout=TIMEOUT)
     here, there = cluster.connect(0), cluster.connect(1)

@@ -133,3 +133,18 @@ def test_an_outage_of_the_catalog_makes_no_orphans(start_cluster):
             holder.put(bytes(3 * MIB))
         cluster.catalog.restart()
     assert holder.contains(ref)
+
+
+def test_only_a_ref_of_this_cluster_is_ever_called_freed(start_cluster):
+    ours, theirs = (start_cluster(2, timeout=TIMEOUT) for _ in range(2))
+    stranger, driver = theirs.connect(0), ours.connect(0)
+    foreign = stranger.put(b"GATTACA", job=stranger.job("cohort"))
+    with driver.job("cohort") as job:
+        ended = driver.put(b"GATTACA", job=job)
+    restart_together([ours.catalog, *ours.nodes])
+    with pytest.raises(plasmid.ObjectLost):
+        ours.connect(1).get(foreign)
+    store = ours.connect(1)
+    wait_until(lambda: len(store.nodes()) == 2, "both have joined")
+    with pytest.raises(plasmid.ObjectFreed):
+        store.get(ended)

@@ -44,6 +44,8 @@ class CatalogShares : public testing::Test {
     catalog_.run(now_);
     Buffer reply;
     for (auto& [id, each] : nodes_) {
+      for (const wire::CatalogPing& ping : take<wire::CatalogPing>(each.inbox))
+        position_ = ping.position;
       for (const auto& data : take<wire::CatalogData>(each.inbox))
         extend(data.tag == 0 ? each.notices : reply, data.items);
       each.inbox.clear();
@@ -101,6 +103,7 @@ class CatalogShares : public testing::Test {
 
   Time now_{std::chrono::hours(1)};
   TestCatalog catalog_{now_};
+  wire::CatalogPosition position_;
   std::map<std::uint64_t, Node> nodes_;
   Lives company_{2, 3, 4};
   std::uint64_t term_ = 0;
@@ -134,9 +137,11 @@ TEST_F(CatalogShares, AFollowerHearsOfEachFreeAndOfTheEnd) {
   publish(kTwoCopies, Step::kClose, NumberSet::between(1, 3));
   free(kTwoCopies, NumberSet::between(1, 2));
   const auto reply = ask_for<wire::FreedNumbers>(
-      3, encoded(wire::AskFrees{1}, {{kTwoCopies}, {kOneCopy}, {kThreeCopies, {5, 5}}}));
-  EXPECT_EQ(reply.done, 3);
-  ASSERT_THAT(reply.items, SizeIs(2)) << "a share from a history that it lacks is not gone";
+      3, encoded(wire::AskFrees{1},
+                 {{kTwoCopies}, {kOneCopy, position_}, {kThreeCopies, {5, 5}}, {OwnerId{0x401}}}));
+  EXPECT_EQ(reply.done, 4);
+  ASSERT_THAT(reply.items, SizeIs(2))
+      << "a share from a history or a life that it lacks is not gone";
   EXPECT_TRUE(reply.items[0].run.contains(1));
   EXPECT_TRUE(reply.items[1].is_gone());
   free(kTwoCopies, NumberSet::between(2, 3));

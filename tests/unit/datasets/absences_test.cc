@@ -48,22 +48,18 @@ TEST_P(LackingCopy, FailsNoListOfHoldersForAMemberThatIsOnlySuspect) {
   EXPECT_EQ(cluster_.finish(founder_, kCall), kSuccess);
 }
 
-TEST(Callers, TeachAFounderThatWasAwayAFreeWhoseRecordersHaveAllRestarted) {
+TEST(Founders, ThatWereAwayHearOfAFreeThoughAllOthersHaveRestarted) {
   Cluster cluster(8);
   ASSERT_EQ(cluster.put(0, key_of(1)), kSuccess);
+  cluster[0].is_cut_from_catalog = true;
   cluster.is_stalled = [](int from, int to) { return from == 0 || to == 0; };
   cluster.pass(2 * kTimeout);
-  Transfer& transfer = cluster[1].core().transfer();
-  std::set<int> recorders;
-  for (const PeerId peer : transfer.roster().shares().ranking_of(node(0)))
-    recorders.insert(transfer.peers().address(peer).port - node(0).port);
-  int caller = 1;
-  while (recorders.contains(caller)) ++caller;
-  ASSERT_EQ(cluster.finish(caller, cluster[caller].free(key_of(1))), kSuccess);
+  ASSERT_EQ(cluster.finish(1, cluster[1].free(key_of(1))), kSuccess);
   cluster.pass(3 * kTimeout);
-  for (const int number : recorders) cluster.restart(number);
+  for (int number = 1; number < cluster.size(); ++number) cluster.restart(number);
   cluster.pass(3 * kTimeout);
   cluster.is_stalled = nullptr;
+  cluster[0].is_cut_from_catalog = false;
   cluster.pass(3 * kTimeout);
   EXPECT_EQ(cluster.primaries(key_of(1)), 0);
 }
