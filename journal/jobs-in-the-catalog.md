@@ -24,7 +24,7 @@ The near misses had cost ten bug pages, and each added a mechanism: debts, relay
 **Absence is proof only on a history that has the thing.** The catalog keeps nothing of an ended job or a wholly freed share, so "unknown" must mean "ended". A catalog that was restored from a backup says the same of all that is younger.
 So a share's description carries the catalog's position at its opening, a question carries that, and a copy is dropped only if the catalog's history has that position.
 A holder also shows that position when it next dials, which stops a catalog that lacks it. Without that, a tester's holders that had been cut off from the catalog accepted the backup, and `refs` called their job ended.
-A node that knows a share only from a ref has no position. It drops nothing. As the steward, it answers `ObjectFreed` in place of `ObjectLost`, once a roll call has found no copy, and only if the share's number is from the counter of a life that the catalog remembers.
+A node that knows a share only from a ref has no position. It drops nothing. It says `ObjectFreed` in place of `ObjectLost` once the members have been asked and no copy has been found, and only if the share's number is from the counter of a life that the catalog remembers.
 
 ## The options
 Only the chosen ones were built. The counts are for 1,000 nodes, 80 short jobs a second on ten nodes each, and 32 long jobs on all.
@@ -59,6 +59,7 @@ Only the chosen ones were built. The counts are for 1,000 nodes, 80 short jobs a
 - The name of a freed dataset gives `ObjectLost` once its share is forgotten, since it looks like a mistyped one.
 
 ## Wrong guesses
+- **That a forgotten share could wait for the verdict of a whole roll call.** In a rolling restart every call is void, so half of a tester's gets of long-ended objects raised `ObjectLost` after `0.9 T`. The census is now enough, and a reader whose steward is silent judges for itself. All 404 gets then raised `ObjectFreed` within `T/2`.
 - **That a share which the catalog does not know could be called freed, as long as nothing was dropped.** A tester read a living object through another cluster's socket, and got `ObjectFreed`. A life's counter now starts at a hash of its incarnation, so the catalog can tell its own shares without keeping any.
 - **That announcements could be a fixed `T/80` apart.** A loop of frees that each need one then ran at eight a second, even on one node. The pause is now 50 µs for each node.
 - **That the steward could act on the catalog's notice at once.** The notice overtakes the caller's own `Free`, which then finds no records, and is answered before any holder has obeyed, with no silent one named. Hence the wait in F2.

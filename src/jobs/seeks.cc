@@ -12,9 +12,14 @@ void Seeks::answer(PeerId from, const wire::In<wire::Seek>& seek) {
   std::vector<wire::Whereabouts> here;
   for (std::uint16_t index = 0; const ObjectId& id : seek.items) {
     const Copy* copy = cluster_.store.find(id);
-    if (cluster_.shares.is_freed(id)) {
+    const bool has_copy = copy != nullptr && copy->is_visible();
+    // The catalog and the members were asked together, and a holder would have described the share.
+    const Share* share = from == kSelf && !has_copy && (copy == nullptr || !copy->primary)
+                             ? cluster_.shares.find(id.owner)
+                             : nullptr;
+    if (cluster_.shares.is_freed(id) || (share != nullptr && share->is_unknown)) {
       freed[id.owner].push_back(id.number);
-    } else if (copy != nullptr && copy->is_visible()) {
+    } else if (has_copy) {
       seek.tag == 0 ? held[id.owner].push_back(id.number) : here.push_back({index, self});
     }
     ++index;

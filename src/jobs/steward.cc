@@ -169,12 +169,14 @@ void Steward::on_lookup(const wire::In<wire::Lookup>& lookup) {
   std::vector<wire::Listing> listings = directory_.look_up(lookup, cluster_.context.now);
   std::vector<std::uint64_t> missing;
   bool has_verdict = false;
+  // A share that the catalog does not know is over, unless the census finds copies of it.
+  const bool knows_of_all = is_founder_ || (share_.is_unknown && !roll_.is_counting());
   const bool lacks_frees =
       !share_.has_frees && !is_founder_ && cluster_.catalog.away_since() == kNever;
   for (std::size_t i = 0; i < listings.size(); ++i) {
     const std::uint64_t number = lookup.items[i].number;
     wire::Listing& listing = listings[i];
-    if (share_.is_freed(number) || (is_founder_ && !directory_.has(number))) {
+    if (share_.is_freed(number) || (knows_of_all && !directory_.has(number))) {
       listing = {wire::Fate::kFreed, 1};
     } else if (directory_.has_copy_at_hand(number)) {
       listing.is_complete = 0;
@@ -182,7 +184,6 @@ void Steward::on_lookup(const wire::In<wire::Lookup>& lookup) {
       if (listing.fate == wire::Fate::kFreed) listing.fate = wire::Fate::kLive;
       if (!roll_.has_missed(number) || may_be_with_a_newcomer(number) || lacks_frees)
         listing.is_complete = 0;
-      if (listing.is_complete != 0 && share_.is_unknown) listing.fate = wire::Fate::kFreed;
       has_verdict = has_verdict || listing.is_complete != 0;
       missing.push_back(number);
     }

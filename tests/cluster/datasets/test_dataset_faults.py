@@ -147,7 +147,8 @@ def test_a_primary_that_was_only_silent_leaves_no_surplus(start_testbed, directo
 def test_a_cached_copy_is_promoted_when_the_only_primary_dies(cluster, here, there, directory):
     read_dataset(there, name := datasets.put(here, directory, copies=1))
     cluster.nodes[0].kill()
-    assert read_dataset(third := cluster.connect(2), name) == TREE
+    third = cluster.connect(2)
+    assert read_dataset(third, name) == TREE
     wait_until(lambda: any(at.stats()["dataset_primaries"] for at in (there, third)), "it is saved")
 
 

@@ -1,5 +1,7 @@
 """The catalog knows which jobs live and what was freed, whoever else has crashed."""
 
+import os
+import signal
 import time
 
 import pytest
@@ -148,3 +150,28 @@ def test_only_a_ref_of_this_cluster_is_ever_called_freed(start_cluster):
     wait_until(lambda: len(store.nodes()) == 2, "both have joined")
     with pytest.raises(plasmid.ObjectFreed):
         store.get(ended)
+
+
+def test_an_ended_jobs_objects_are_called_freed_while_nodes_restart(start_cluster, background):
+    cluster = start_cluster(5, timeout=2 * TIMEOUT)
+    refs = []
+    for index in range(1, 5):
+        with cluster.connect(index) as store:
+            for _ in range(20):
+                with store.job("request") as job:
+                    refs.append(store.put(b"GATTACA", job=job))
+    restart_together(cluster.nodes)
+    reader = cluster.connect(0)
+
+    def roll() -> None:
+        for node in cluster.nodes[1:] * 4:
+            os.kill(node.pid, signal.SIGTERM)
+            wait_until(lambda node=node: not node.running, "it has left")
+            node.restart()
+
+    rolling = background(roll)
+    while refs and not rolling.done():
+        with pytest.raises(plasmid.ObjectFreed):
+            reader.get(refs.pop(len(refs) // 2))
+        time.sleep(0.05)
+    rolling.result()
