@@ -14,10 +14,11 @@ void Relief::tick() {
   asked_ = Set<ObjectId>();
   const std::uint64_t lacking = admission_.lacking_for_read(context_.settings.full_timeout / 16);
   if (lacking <= store_.pinned_bytes() || context_.draining) return;
+  // The view rounds each member's room down to a power of two.
   const auto has_room = [&](const membership::Member& member) {
     return member.state() == membership::State::kUp &&
            member.record.address != context_.settings.self &&
-           member.room() >= lacking + admission_.readers_share();
+           2 * member.room() > lacking + admission_.readers_share();
   };
   if (std::ranges::none_of(std::views::values(roster_.view().members()), has_room)) return;
   until_ = context_.now + context_.settings.timeout;
