@@ -39,6 +39,8 @@ The first row shows that to make shares cheaper only moves the stall to a larger
 
 An independent tester (a model) then filled every heap, so that no repair could end. Nothing was lost, but `refs` raised for as long as that lasted, since its share waited behind a thousand hopeless turns. A share that a list asks about now goes first (`HeirsOfMany.ListAnyOfThemPromptlyThoughNoRepairEverEnds`).
 
+A permit first asked for 512 bytes an object, which was too little: with shares of 600 objects, one run in five under load took a heap of 12 MiB to 12.7. With 1,536 bytes the highest of 23 runs was 10.9 MiB. An heir now also gives half as many turns at once.
+
 **What was not done.** A founder's idle steward could be dropped, and rebuilt by a roll call. That would save its last 7 KB, but cost a message to every member for each share at each change of the view. An heir's roll still has an entry for each member.
 
 **Test.** `test_repairs_finish_though_jobs_have_filled_all_heaps_but_two`, `test_an_idle_share_takes_little_heap_however_many_members_there_are` and `Offered.ARepairMayTakeHeapThatAPutMayNotAndNeitherWaitsForIt`. The tester's own case is `test_crashes_ten_timeouts_apart_lose_nothing_of_many_jobs_in_small_heaps`, in `make soak`.

@@ -12,7 +12,7 @@ namespace {
 // Full steps take about this much for their tasks and placements. With less heap they are short.
 constexpr std::uint64_t kBytesForFullSteps = 12 * kMiB;
 constexpr std::size_t kInShortStep = 2048;
-constexpr std::uint64_t kBytesForObject = 512;
+constexpr std::uint64_t kBytesForObject = 1536;
 constexpr std::uint64_t kBytesForFlows = 12 * kKiB;
 
 // For an object with no live primary. Every readable copy is promoted once when the last primary is

@@ -58,12 +58,14 @@ def test_repairs_finish_though_jobs_have_filled_all_heaps_but_two(start_cluster,
     def is_repaired() -> bool:
         stats = [store.stats() for store in stores[1:]]
         assert max(each["heap_bytes"] for each in stats[:3]) <= 12 * MIB
-        lacking = sum(each["objects_short_of_copies"] for each in stats)
-        return not lacking and sum(each["objects"] for each in stats) >= 2 * len(refs)
+        if sum(each["objects"] for each in stats) < 2 * len(refs):
+            return False
+        # That sum also has the copies that are surplus, or still arriving.
+        short[:] = [ref for ref in short if sum(store.contains(ref) for store in stores[1:]) < 2]
+        return not short
 
+    short = list(refs)
     wait_until(is_repaired, "every object has two copies again")
-    cluster.nodes[1].kill()
-    assert all(any(store.contains(ref) for store in stores[2:]) for ref in refs)
 
 
 @measures_memory
