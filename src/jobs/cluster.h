@@ -42,7 +42,7 @@ class Cluster {
   bool is_caught_up() const { return roster.membership().is_caught_up(); }
   // The members that are neither down nor gone, this node among them.
   std::vector<PeerId> present() { return present_among(roster.nodes()); }
-  // The same, with guests and delisted nodes.
+  // All members that are not absent.
   std::vector<PeerId> everyone() { return present_among(roster.everyone()); }
 
   // All stewards share it.

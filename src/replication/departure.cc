@@ -13,15 +13,13 @@ using membership::State;
 constexpr Duration kWaitForNewMembers = std::chrono::seconds(2);
 // A member that was up so many timeouts before the signal may only be rebooting, or cut off.
 constexpr int kLatelyUp = 60;
-// A search for new lives dials the members that left last, a few at a time.
-constexpr std::size_t kMostLookedFor = 256;
+// A search for new lives dials the members that left last.
 constexpr std::size_t kLookedForAtOnce = 16;
 // A process that is exiting may leave so many unanswered. Whatever does so for longer runs on, and
 // its address may later be vacant only because it is restarted.
 constexpr int kSearchesForAnExit = 3;
 // A worker that holds nothing, and has made no call for so long, is not about to save a result.
 constexpr Duration kIdleAfter = std::chrono::seconds(3);
-constexpr Duration kBetweenLooks = std::chrono::milliseconds(250);
 
 }  // namespace
 
@@ -54,7 +52,6 @@ void Departure::flush() {
     stopping_since_ = kNever;
   } else if (stopping_since_ == kNever) {
     stopping_since_ = look_at_ = now;
-    to_look_for_.clear();
     searches_ = 0;
     has_met_a_new_life_ = false;
   }
@@ -166,27 +163,16 @@ std::vector<Member> Departure::may_have_restarted() const {
   return earlier;
 }
 
-// A node that has restarted while its seed is away knows of no member until one dials it.
+// A node that has restarted and cannot reach the catalog refuses the dial, and stays unaccounted
+// for.
 void Departure::look_among_the_gone() {
   const Time now = core_.context().now;
   if (now < look_at_) return;
-  membership::Membership& membership = core_.membership();
-  if (to_look_for_.empty()) {
-    searched_since_ = std::exchange(search_began_, now);
-    if (++searches_ > kSearchesForAnExit && !may_have_restarted().empty())
-      has_met_a_new_life_ = true;
-    std::vector<Member> gone = other_members();
-    std::erase_if(gone, [](const Member& member) { return member.state() != State::kGone; });
-    std::ranges::sort(gone, std::greater(), &Member::absent_since);
-    for (const Member& member : gone | std::views::take(kMostLookedFor) | std::views::reverse)
-      to_look_for_.push_back(member.record.address);
-    for (const Member& member : may_have_restarted()) to_look_for_.push_back(member.record.address);
-  }
-  for (std::size_t i = 0; i < kLookedForAtOnce && !to_look_for_.empty(); ++i) {
-    membership.look_for(to_look_for_.back());
-    to_look_for_.pop_back();
-  }
-  look_at_ = now + (to_look_for_.empty() ? kWaitForNewMembers : kBetweenLooks);
+  look_at_ = now + kWaitForNewMembers;
+  searched_since_ = std::exchange(search_began_, now);
+  const std::vector<Member> unaccounted = may_have_restarted();
+  if (++searches_ > kSearchesForAnExit && !unaccounted.empty()) has_met_a_new_life_ = true;
+  for (const Member& member : unaccounted) core_.membership().look_for(member.record.address);
 }
 
 // False if one of them has not answered.

@@ -74,7 +74,6 @@ class Departure {
   Time stopping_since_ = kNever;
   int searches_ = 0;                 // Since then.
   bool has_met_a_new_life_ = false;  // Or may have. It takes no part in that stop.
-  std::vector<Address> to_look_for_;
   Time look_at_ = Time::min();
   Time search_began_ = Time::min();
   Time searched_since_ = Time::min();  // When the last search that is over began.

@@ -21,9 +21,8 @@ class Scene final : private membership::ViewLinks {
   explicit Scene(Input& input) : input_(input) {}
 
   void take_step() {
-    static constexpr std::array kSteps{&Scene::forge,  &Scene::forge, &Scene::gossip,
-                                       &Scene::gossip, &Scene::greet, &Scene::reset,
-                                       &Scene::wait,   &Scene::learn, &Scene::remove};
+    static constexpr std::array kSteps{&Scene::forge, &Scene::forge, &Scene::gossip, &Scene::gossip,
+                                       &Scene::greet, &Scene::reset, &Scene::wait,   &Scene::learn};
     (this->*input_.pick(kSteps))();
     if (!input_.one_in(4)) flush();
   }
@@ -110,8 +109,6 @@ class Scene final : private membership::ViewLinks {
     membership_.note_joined(false);
     membership_.set_draining(input_.one_in(4));
   }
-
-  void remove() { membership_.remove(forge_.make<Address>()); }
 
   Input& input_;
   const std::vector<Ref> no_refs_;

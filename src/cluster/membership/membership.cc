@@ -98,10 +98,6 @@ std::vector<Address> Membership::subjects_down() const {
   return down;
 }
 
-void Membership::remove(const Address& address) {
-  if (const Member* member = view_.find(address)) bury(address, member->record.incarnation);
-}
-
 void Membership::leave() {
   has_left_ = true;
   bury(options_.self, incarnation_, Record::kGone | Record::kStopping);

@@ -61,8 +61,6 @@ class Membership {
   // promptly.
   void note_crowd();
   void set_room(std::uint64_t free_bytes) { free_bytes_ = free_bytes; }
-  // Declares the member's present incarnation gone.
-  void remove(const Address& address);
   // Declares this node gone, and queues that at once. REQUIRES: its workers' owners have ended, or
   // will never be heard from again.
   void leave();

@@ -156,7 +156,7 @@ class Holders {
   // The nodes that have no label are one rack.
   std::optional<wire::Rack> rack(HolderIndex index) const { return holders_[index].rack; }
 
-  // True if its rack is known. The roster lacks those of guests and of members that have only just
+  // True if its rack is known. The roster lacks those of members that have only just
   // started, so such a node is probed.
   bool learn_rack(HolderIndex index);
 
@@ -264,7 +264,7 @@ std::optional<HolderIndex> Holders::choose(HolderIndex from, Acceptable acceptab
   ring_->walk(Address(address(from)), holders_[from].partner, [&](Ring::Place place) {
     return is_ideal(index_of(ring_->members()[place].address)) || --most == 0;
   });
-  // The line leaves out the source, whose copy may be cache, and this node if it is a guest.
+  // The line leaves out the source, whose copy may be cache, and this node if it is no member.
   if (!is_ideal(kOwnNode) && holders_[from].listed) is_ideal(from);
   return best;
 }

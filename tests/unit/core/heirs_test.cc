@@ -141,7 +141,8 @@ TEST_F(Heirs, AHolderThatNoHeirHearsCallsTheRollItself) {
   shares.learn(ref);
   add_copy(ref, true);
   pass(1);
-  core_.membership().remove(node(3));
+  const wire::MemberRecord gone{.address = node(3), .flags = wire::MemberRecord::kGone};
+  ASSERT_TRUE(hear_on(view_link_to(peer(1)), encoded(wire::Gossip{}, {gone})));
   pass(1);
   ASSERT_NE(shares.steward_of(ref), kSelf);
   pass(kTicksPerTimeout + kBriefly);

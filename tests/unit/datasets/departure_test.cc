@@ -1,6 +1,7 @@
 // After SIGTERM a node stays for as long as it has a last copy that some node may yet take.
 #include "replication/departure.h"
 
+#include "catalog/client.h"
 #include "unit/datasets/cluster.h"
 
 namespace plasmid::datasets {
@@ -182,7 +183,10 @@ TEST(Departures, DoNotTakeARemovalForAStop) {
   Cluster cluster(2);
   ASSERT_EQ(cluster.put(0, key_of(2)), kSuccess);
   cluster.kill(1);
-  cluster[0].core().membership().remove(node(1));
+  const catalog::Pending removal = cluster[0].core().catalog().ask(
+      wire::RemoveLives{UINT32_MAX, node(1), 1, 0}, catalog::Patience::kForever, {});
+  cluster.settle();
+  ASSERT_EQ(cluster[0].core().membership().view().find(node(1))->state(), membership::State::kGone);
   EXPECT_FALSE(Leaver(cluster, 0).leaves_within(kLongAfterUsualTime));
 }
 

@@ -91,7 +91,7 @@ TEST_P(MembersOfAnySize, ARestartProvesTheOldIncarnationGone) {
 }
 
 TEST_P(MembersOfAnySize, ARestartAlsoEndsTheIncarnationThatHadRejoined) {
-  cluster_[0].remove(Cluster::address(1));
+  cluster_.record(1, wire::LifeFate::kRemoved);
   until_whole();
   const std::uint64_t rejoined = cluster_[1].incarnation();
   cluster_.kill(1);
