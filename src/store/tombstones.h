@@ -1,6 +1,6 @@
 // Which copies were lately dropped because their objects were freed. An owner can fall silent just
 // after a free, and then only the holder can tell a reader that nothing was lost. A job's objects
-// are also here once a fetch has heard of their free, since their recorders may go out of reach.
+// are also here once a fetch has heard of their free, since the catalog may go out of reach.
 //
 // No id is used twice, so an entry never turns false. It only makes way for newer ones.
 #pragma once

@@ -191,7 +191,10 @@ void View::forget_oldest() {
       tombstones_.erase(tombstone);
     }
     const Member* member = find(address);
-    if (member != nullptr && member->record.incarnation == incarnation) forget(address);
+    if (member == nullptr || member->record.incarnation != incarnation) continue;
+    // It keeps its own place, but not a retirement that all others have forgotten.
+    if (address == self_ && !is_tombstone) replace(member_at(self_), {.address = self_});
+    forget(address);
   }
 }
 

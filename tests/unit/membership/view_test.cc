@@ -102,6 +102,19 @@ TEST_F(OneView, OnlyTheLatestAbsencesAreRemembered) {
   EXPECT_NE(view_.find(node(93)), nullptr);
 }
 
+TEST(Views, ARetiredNodeForgetsItsRetirementWhenTheOthersDo) {
+  const Time now;
+  View own(now, 1, node(1));
+  View other(now, 1, node(2));
+  for (View* view : {&own, &other}) {
+    view->merge({.incarnation = 7, .term = 1, .lapses = 1, .stamp = 2, .address = node(1)});
+    view->merge({.incarnation = 8, .stamp = 3, .address = node(3), .flags = Record::kGone});
+  }
+  for (const Record& record : own.records_unlike(other.digests())) other.merge(record);
+  EXPECT_EQ(own.digests(), other.digests());
+  EXPECT_TRUE(own.members().contains(node(1)));
+}
+
 TEST(Views, AgreeAfterAnExchangeInWhateverOrderTheyHeardTheirRecords) {
   const Time now;
   std::mt19937 dice(1);
