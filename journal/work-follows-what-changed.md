@@ -17,16 +17,32 @@ Each row includes those above it.
 | A round looks only at owners with news, and what is left is a running total (25d84ee0) | 12.7 | 7.0 | 25.2 |
 | A node flushes only the stewards that have work (488d6277) | 9.7 | 6.1 | 17.9 |
 | Batches and push queues span shares, and a share's small objects go to one taker | 17.7, at a load of 60 | 7.4 | 21.0 |
-| The four changes below (9a19172f, c74534d5) | 6.0, 5.2 | 5.2, 4.8 | 6.1, 5.6 |
+| The other changes below (9a19172f, c74534d5) | 6.0, 5.2 | 5.2, 4.8 | 6.1, 5.6 |
 | *The same objects in 100 shares* | 4.0 before; 5.0, 6.5, 5.9 | 3.6 to 4.5 | 5.6 to 7.2 |
 
-The last four, which were measured together:
-- One steward's shares take their turns together. So each taker's reports to that steward, and the answers, share their packets.
-- Only in a drain's first second does a question warn the steward. After that the view has told it. A node that will exit reports no demotions.
-- A steward is not pinged as a worker is, and does not shun a holder that it knows to be draining. That had it beating for twelve timeouts.
-- A change of a member's health no longer has each steward index the ring again.
+Each change was then switched off alone, with the rest on, at 6c345c3a. The load was 30 to 140, so CPU time says more than the drain's.
 
-With two copies the drain takes 8.0 and 8.4 s in 32,000 shares, against 7.8 s in 100. The others use 15.3 and 16.2 s of CPU, against 11.9 s.
+| Without | Drain, s | Its CPU, s | The others' CPU, s |
+|---|--:|--:|--:|
+| Nothing | 6.5, 6.9, 4.8 | 5.1, 4.9, 4.0 | 5.9, 6.0, 4.5 |
+| One steward's shares taking their turns together, so that each taker's reports to it share their packets | 9.9 | 6.1 | **15.1** |
+| A share's small objects going to one taker | 5.9 | 5.1 | 5.9 |
+| Warning a steward only in a drain's first second, and reporting no demotions before an exit | 5.8 | 5.3 | 6.2 |
+| Sparing stewards a worker's pings, and the twelve timeouts of beats that a drain's question set off | 6.6 | 5.1 | 6.0 |
+| Batches and push queues that span shares | 3.7, 5.7, 3.9 | **3.4, 3.4, 3.6** | 5.7, 6.4, 6.1 |
+
+So the order of the shares is nearly the whole gain. One taker for a share shows only with objects of 1 KB: with neither it nor spanning batches the node used 2.1 s and the others 4.2 s, against 1.3 and 2.7 s with it.
+A fourth change spared each steward a new index of the ring. Stewards now share one ring, so it has gone.
+
+**Batches that span shares lost, and were removed.** They are in c74534d5. They cost the draining node about 40% more CPU, probably because its full partners refuse a larger batch before it learns to go elsewhere. That cause was not checked.
+With two copies they made no difference (5.8 against 5.7 s), and with objects of 1 KB they saved 0.2 s of CPU. They also let one share's stuck offer hold up another's.
+
+| Without them | 32,000 shares: drain, its CPU, the others' CPU | 100 shares |
+|---|---|---|
+| One copy | 3.7 to 5.7, 3.4 to 3.6, 5.7 to 6.4 s | 3.8, 3.3, 6.3 s |
+| Two copies | 5.7, 5.0, 10.6 s | Measured only with them, and earlier: 7.8, 3.3, 11.9 s, against 8.4, 5.0, 16.2 s in 32,000 |
+
+Nothing was lost in any run. With objects of 1 KB a share still shows: an independent tester drained 14,000 shares in 0.93 s, and 7 in 0.51 s.
 
 ## The decisions
 | Question | Chosen | Rejected |
@@ -44,13 +60,14 @@ The path for a silent worker would stay too, since `Copy` has no room for the nu
 
 Counters in the code would see only the loops that someone had thought of. The processor's own counters are missing in virtual machines, and a clock is too noisy to gate a change. Stepping is exact, and takes some seconds.
 
-| It found | Instructions for each idle worker or steward |
+| It found | Instructions for each idle thing |
 |---|--:|
 | In a large cluster, each tick visited every owner that had ever been pinged | 64 |
-| A broken link, a restart or a late pong visited every worker, and woke every steward. By reading | not counted |
+| A broken link visited every share with a copy here | 70 |
+| A broken link, a restart or a late pong visited every worker, and woke every steward. This was found by reading, and fixed before it was counted | |
 
-**What still walks.** A change of the view gives each steward the whole ring, so it costs stewards times members. `stats()` and the status walk the shares, on request. A stopping node looks at all members in each poll.
+**What still walks.** A change of the view wakes each steward, which looks at its holders. `stats()` and the status walk the shares, on request. A stopping node looks at all members in each poll.
 
 ## Wrong guesses
 - **That the draining node was the whole problem.** Once it was fixed, the others used 3.5 times the control's CPU, in a profile with no peak.
-- **That batching the offers would be the large gain.** It did not show above the noise. The packets to and from stewards were the cost.
+- **That batching the offers would be the large gain.** It was a loss. The packets between takers and stewards were the cost.

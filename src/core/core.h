@@ -126,10 +126,6 @@ class Core {
   const membership::Membership& membership() const { return transfer_.roster().membership(); }
   // Rises whenever the members or their states have changed.
   std::uint64_t roster_version() const { return transfer_.roster().version(); }
-  // The incarnation that this node's owners take it to be, or zero.
-  std::uint64_t last_heard_life(PeerId peer) const {
-    return incarnations_.contains(peer) ? incarnations_.at(peer) : 0;
-  }
 
   // The oldest of the Disk's jobs is over.
   void on_disk_done(bool succeeded) { spill_file_.on_done(succeeded); }

@@ -14,8 +14,7 @@ constexpr std::uint64_t kMostVouchedAtOnce = 32 * kMiB;
 void Vouches::ask(PeerId witness, const Ref& ref, Serial serial, wire::Keep keep,
                   wire::Resort resort) {
   check(witness != kSelf, "a node is not its own witness");
-  const OwnerId apart_for = ref.is_of_job() ? OwnerId{} : ref.id.owner;
-  const auto entry = unsent_.try_emplace({witness, apart_for, keep, resort}).first;
+  const auto entry = unsent_.try_emplace({witness, ref.id.owner, keep, resort}).first;
   Batch& batch = entry->second;
   batch.order->keep = keep;
   batch.order->resort = resort;
@@ -34,8 +33,14 @@ bool Vouches::may_move_more() const {
   return moving_ < 2 || moving_bytes_ < std::max(kLeastMoving, moved_bytes_ / 4);
 }
 
+// By their owners' nodes, so that a taker's reports to one of those share their packets.
 void Vouches::send() {
-  for (auto& [key, batch] : std::exchange(unsent_, {})) send(std::move(batch));
+  std::multimap<Address, Batch> in_order;
+  for (auto& [key, batch] : std::exchange(unsent_, {})) {
+    const Address node = batch.order->items.front().ref.owner_node;
+    in_order.emplace(node, std::move(batch));
+  }
+  for (auto& [node, batch] : in_order) send(std::move(batch));
 }
 
 // No steward tells the taker of a new copy whether a node has been lost, so it must assume so
@@ -52,10 +57,7 @@ void Vouches::send(Batch batch) {
       (!ref.is_of_job() && order.keep == wire::Keep::kVouch) || takers_.is_last_resort(witness);
   sent->sent_at = context_.ticks;
   asked_.insert(witness);
-  for (OwnerId last{}; const PushOrder::Item& item : order.items) {
-    if (std::exchange(last, item.ref.id.owner) != item.ref.id.owner)
-      shares_.describe_to(witness, last);
-  }
+  shares_.describe_to(witness, ref.id.owner);
   pushes_.start(sent->order);
 }
 

@@ -76,7 +76,6 @@ class Vouches {
   Shares& shares_;
   Takers& takers_;
   PushQueues& pushes_;
-  // All jobs share their batches, since a share may have only one object here.
   std::map<std::tuple<PeerId, OwnerId, wire::Keep, wire::Resort>, Batch> unsent_;
   std::list<Batch> sent_;
   std::list<Batch> answered_;

@@ -24,8 +24,7 @@ bool may_go_elsewhere(const PushOrder& order) {
 PushQueues::Key PushQueues::key_of(const PushOrder& order, const Ref& ref) {
   if (order.keep == wire::Keep::kCache) return {};
   if (order.keep == wire::Keep::kScattered) return {order.keep, ref.id.owner, order.scatter};
-  const OwnerId owner = order.is_handover && ref.is_of_job() ? OwnerId{} : ref.id.owner;
-  return {order.keep, owner, 0, ref.home, wire::size_class(order.keep, ref.size)};
+  return {order.keep, ref.id.owner, 0, ref.home, wire::size_class(order.keep, ref.size)};
 }
 
 PushQueues::Queue& PushQueues::queue_for(PeerId peer, const Key& key) {

@@ -4,8 +4,7 @@
 // All pushes to one destination share a queue, since they are promised an order. Nothing else is,
 // so nothing else shares a queue with what may be stuck for a reason of its own. Each scatter has
 // one. So has each owner, for the placements that come from one source and need about the same
-// room. Those that fit leave a queue whose next offer does not. To a handover, which waits for no
-// steward, all jobs are one owner.
+// room. Those that fit leave a queue whose next offer does not.
 //
 // A link has only so many offers. Those beyond the lasting ones are lent: when one waits for room
 // while another queue has none, it is withdrawn, and its queue goes to the back of the line. The

@@ -271,7 +271,7 @@ def test_a_node_that_stops_right_after_its_start_knows_where_to_save_a_result(st
         wait_until(lambda: task.stats()["draining"], "the drain has begun")
         ref = task.put(b"GATTACA", job=job)
     assert node.process.wait(PATIENCE_SECONDS) == 0
-    assert set(driver.locations(ref)) == set(cluster.names) - {node.name}
+    assert all(cluster.connect(index).contains(ref) for index in (0, 2, 3))
 
 
 def test_a_rebooted_machines_worker_holds_up_no_drain(start_cluster):

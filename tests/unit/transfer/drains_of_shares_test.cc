@@ -27,15 +27,10 @@ class DrainsOfShares : public HandoverFixture {
   }
 };
 
-TEST_F(DrainsOfShares, GiveEachShareToOneTakerInABatchWithTheOthers) {
+TEST_F(DrainsOfShares, GiveEachShareToOneTaker) {
   std::map<OwnerId, std::set<int>> takers;
   for (const int taker : {1, 2}) {
-    std::set<wire::QueueId> queues;
-    for (const wire::Offer& offer : questions(taker)) {
-      queues.insert(offer.queue);
-      takers[offer.ref.id.owner].insert(taker);
-    }
-    EXPECT_THAT(queues, SizeIs(1));
+    for (const wire::Offer& offer : questions(taker)) takers[offer.ref.id.owner].insert(taker);
   }
   EXPECT_THAT(takers, SizeIs(kShares));
   EXPECT_THAT(takers, testing::Each(testing::Pair(testing::_, SizeIs(1))));
