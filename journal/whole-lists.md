@@ -102,5 +102,7 @@ These are single runs of real nodes, on three cores of a busy machine.
 - **That holders are witnesses enough.** In 2 of 1,200 seeds a founder that was cut from the catalog had left a suspect out of its company, and then used it. The put raised.
 - **That a tick is a short time.** With `--timeout 10m` a list asked again only every 30 s, and counts lagged as long. Both now use half a second at most.
 - **That a list can wait for a short heir's turn.** With 841 jobs and three full heaps, an independent tester (a model) saw `refs` of half of them raise for 80 s. A list now ends the longest turn.
-- **That an accepted doubt of a founder that has ended may be forgotten.** A paused holder had its unpublished scatter, and dropped that on its return. The model forgot no such share, and the simulator found it once a case aimed at it: four of five planted bugs had gone uncaught without that case.
+- **That an accepted doubt of a founder that has ended may be forgotten.** A paused holder had its unpublished scatter, and dropped that on its return. The model forgot no such share, and the simulator found it once a case aimed at it: four of five planted bugs had gone uncaught without that case. Two are still too rare to keep: a loss reported without the heir's verdict fails one seed of 1,000, and a closer that finds nothing is masked by the heir's publishing.
+- **That the view shows a founder every loss.** The holder of a sole copy that lost power and was back within a timeout was never down, so `jobs()` counted no loss until somebody read or listed (seed 18000001042). A new life now has it probed.
+- **That a put waits for the catalog once.** One that may make do with one copy asked again after any failure, and so raised after 1.6 `T`.
 - **That a listing of datasets can pass over a suspect.** A pause of `T/2` then failed it.

@@ -227,10 +227,26 @@ void Jobs::follow_view() {
     steward->on_new_view();
     if (cluster_.shares.steward_of(id) != kSelf) resigning_.push_back(id);
   }
+  notice_restarts();
   turns_.on_new_view();
   publisher_.on_new_view();
   closer_.on_new_view();
   reports_.on_new_view();
+}
+
+// Nobody watches the holder of a sole copy, and one that restarts quickly is never down.
+void Jobs::notice_restarts() {
+  const Map<PeerId, Life> before = std::exchange(lives_, {});
+  for (const PeerId node : cluster_.present()) {
+    const Life life = lives_[node] = cluster_.life_of(node);
+    const auto last = before.find(node);
+    const Set<OwnerId>* owners = find_in(cluster_.tools.owners_by_holder, node);
+    if (last == before.end() || last->second == life || owners == nullptr) continue;
+    for (const OwnerId id : *owners) {
+      if (Steward* steward = find_steward(id))
+        wire::append(steward->inbox(), wire::Overdue{{id, cluster_.peers.address(node)}});
+    }
+  }
 }
 
 void Jobs::take_changes() {

@@ -94,6 +94,7 @@ class Jobs {
   void resign(OwnerId id);
   void forget(OwnerId id);
   void follow_view();
+  void notice_restarts();
   void take_changes();
   void apply_ends();
   void check_after_absence();
@@ -127,6 +128,7 @@ class Jobs {
   Random random_;
   Time checked_lapse_ = Time::min();
   std::uint64_t view_version_ = 0;
+  Map<PeerId, Life> lives_;  // Of the members that were present in that view.
   std::uint64_t round_count_ = 0;
   bool has_swept_ = false;  // In this round of the Core.
   Ticker ticks_;

@@ -91,10 +91,10 @@ void ReplicateRequest::ask() {
 
 // The last other member may have begun to leave during the put.
 void ReplicateRequest::on_answer(const wire::In<wire::Replicated>& replicated) {
-  const auto has_failed = [](const Failure& failure) { return static_cast<bool>(failure); };
+  const auto lacks_copies = [](const Failure& why) { return why && !why.is_of_catalog(); };
   const auto refusal = std::ranges::find(replicated.items, Cause::kDraining, &Failure::cause);
   if (refusal != replicated.items.end()) draining_ = refusal->node;
-  if (std::ranges::any_of(replicated.items, has_failed) && may_do_with_fewer() &&
+  if (std::ranges::any_of(replicated.items, lacks_copies) && may_do_with_fewer() &&
       !std::exchange(has_asked_again_, true)) {
     return ask();
   }

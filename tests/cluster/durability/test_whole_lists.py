@@ -71,6 +71,7 @@ def test_ls_raises_for_a_paused_node_that_has_a_sole_copy(start_cluster, path):
     cluster = start_cluster(3, timeout=TIMEOUT)
     store = cluster.connect(0)
     near, far = (datasets.put(cluster.connect(index), path, copies=1) for index in (1, 2))
+    time.sleep(TIMEOUT / 4)  # Until it is published, the error can name only its writer.
     with frozen(cluster.nodes[2]):
         with raises_in_time(plasmid.Error, cluster) as raised:
             datasets.ls(store)
@@ -401,6 +402,19 @@ def test_puts_into_an_open_share_need_no_catalog(start_cluster):
         saved += store.scatter([b"GATTACA"] * 3, cluster.names, job=job)
     cluster.catalog.restart()
     assert when_whole(cluster.connect(2).refs, job) == saved
+
+
+def test_a_put_that_makes_do_with_one_copy_waits_for_the_catalog_only_once(start_testbed):
+    testbed = start_testbed(2)
+    store = testbed.connect(0)
+    job = store.job("cohort")
+    store.put(b"GATTACA", job=job)
+    wait_for_counts(store, job, objects=1)
+    testbed.separate(0, [network.CATALOG])
+    testbed.connect(1).drain(force=True)
+    with raises_in_time(plasmid.NodeUnreachable, testbed) as raised:
+        store.put(b"GATTACA", job=job)
+    assert "needs the catalog" in str(raised.value)
 
 
 def test_ls_raises_behind_one_cut_link(start_testbed, path):

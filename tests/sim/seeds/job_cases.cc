@@ -39,19 +39,21 @@ class JobCases : Script {
   }
 
   void writer_goes_with_unpublished_puts() {
-    JobRecord& job = make_job(dice_.between(1, 3));
-    put(job, 3);
+    const std::array jobs{&make_job(1), &make_job(2), &make_job(dice_.between(1, 3))};
+    for (JobRecord* job : jobs) put(*job, 3);
     const std::vector<bool> none(machines_.size() + 1);
     Outage cut{.kind = Outage::Kind::kCut, .from = none, .to = none, .has_detour = true};
     cut.from[putter_] = cut.to[run_.scenario.catalog()] = true;
     faults_.cut_any_way(std::move(cut), 2 * timeout_);
-    put(job, 5, putter_, dice_.among({putter_, home_}));
+    for (JobRecord* job : jobs) put(*job, 5, putter_, dice_.among({putter_, home_}));
     for (const NodeId node : {putter_, home_}) {
       if (node == putter_ || dice_.one_in(2))
         fail(node, dice_.among({tick_, 3 * timeout_, kForGood}));
     }
     for (int i = 0; i < 12; ++i, run_.advance(dice_.up_to(timeout_ / 2))) {
-      if (takes_workers(reader_)) worker_on(reader_).jobs().list_refs(job);
+      for (JobRecord* job : jobs) {
+        if (takes_workers(reader_)) worker_on(reader_).jobs().list_refs(*job);
+      }
     }
   }
 
