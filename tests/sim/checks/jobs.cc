@@ -128,8 +128,11 @@ void JobChecks::judge_put(const Object& object, NodeId node, Time start) {
 std::string JobChecks::unrepaired() const {
   if (!run_.scenario.is_roomy() || outages_.has_lasting_cut()) return {};
   std::uint64_t willing = 0;
-  for (NodeId node = 0; node < run_.scenario.nodes; ++node)
+  for (NodeId node = 0; node < run_.scenario.nodes; ++node) {
+    // A node that has restarted takes no copy until the catalog has admitted it.
+    if (views_.was_unjoined(node, run_.now()) && !is_running(run_.scenario.catalog())) continue;
     willing += is_running(node) && !primaries_.was_draining(node, run_.now()) ? 1 : 0;
+  }
   for (const JobRecord& job : catalog_.jobs()) {
     for (const Object* object : job.objects) {
       const std::uint64_t sources = object->count_holders(
