@@ -58,6 +58,16 @@ Only the chosen ones were built. The counts are for 1,000 nodes, 80 short jobs a
 - A holder that returns while the catalog is away serves what was freed meanwhile, until the catalog is back or its steward answers.
 - The name of a freed dataset gives `ObjectLost` once its share is forgotten, since it looks like a mistyped one.
 
+## What the simulator does not see
+Of eight bugs that were planted in these paths, 1,000 seeds of `job-cases` caught four. The other four are not in its list, and rest on unit tests. A free has several ways to each holder, and the scripts seldom cut all but one.
+
+| Planted | Seeds that failed | The test of that rule |
+|---|--:|---|
+| No free is announced | 0 | `RecordedFrees.ReachTheHoldersOfAPausedStewardBeforeTheyReturn` |
+| `end_job` tells no watcher itself | 0 | `RecordedEnds.StopPutsIntoOpenSharesOnANodeThatIsCutFromTheCatalog` |
+| A drain does not wait for an unrecorded end | 0 | `RecordedEnds.HoldUpADrainOnlyWhileTheCatalogIsThere` |
+| A returning node ignores the ends that it has missed | 1 | `RecordedEnds.ReachANodeThatWasAwayThoughAllOthersHaveRestarted` |
+
 ## Wrong guesses
 - **That a forgotten share could wait for the verdict of a whole roll call.** In a rolling restart every call is void, so half of a tester's gets of long-ended objects raised `ObjectLost` after `0.9 T`. The census is now enough, and a reader whose steward is silent judges for itself. All 404 gets then raised `ObjectFreed` within `T/2`.
 - **That a share which the catalog does not know could be called freed, as long as nothing was dropped.** A tester read a living object through another cluster's socket, and got `ObjectFreed`. A life's counter now starts at a hash of its incarnation, so the catalog can tell its own shares without keeping any.
