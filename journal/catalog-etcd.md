@@ -30,6 +30,8 @@ The longest call of four clients, when the machine that leads both is lost. Thre
 
 Of the 4 s, 2 are the wait before a takeover, and 0.75 the new leader's [wait for witnesses](catalog.md#an-old-directory). That stays, since an etcd that is restored from a snapshot is an old copy too.
 
+An independent tester (a model), on shared cores, saw no wrong answer in 10,400 rounds, and no call fail for a lost machine. But its slowest call took 7.9 s. When one machine was cut from the other two, and nodes still reached all three, a takeover took 7 s and three calls raised. So the goal is met only narrowly, and not for that partition.
+
 ## What it costs
 - Each batch of reads is a round trip to etcd, and an idle leader writes twice a second.
 - The leader keeps the rows in memory a second time, and a takeover reads all of them.
