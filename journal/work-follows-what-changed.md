@@ -37,12 +37,16 @@ A fourth change spared each steward a new index of the ring. Stewards now share 
 **Batches that span shares lost, and were removed.** They are in c74534d5. They cost the draining node about 40% more CPU, probably because its full partners refuse a larger batch before it learns to go elsewhere. That cause was not checked.
 With two copies they made no difference (5.8 against 5.7 s), and with objects of 1 KB they saved 0.2 s of CPU. They also let one share's stuck offer hold up another's.
 
-| Without them | 32,000 shares: drain, its CPU, the others' CPU | 100 shares |
-|---|---|---|
-| One copy | 3.7 to 5.7, 3.4 to 3.6, 5.7 to 6.4 s | 3.8, 3.3, 6.3 s |
-| Two copies | 5.7, 5.0, 10.6 s | Measured only with them, and earlier: 7.8, 3.3, 11.9 s, against 8.4, 5.0, 16.2 s in 32,000 |
+## Where it stands
+The goal is at most 1.5 times the time in 100 shares. These are single runs.
 
-Nothing was lost in any run. With objects of 1 KB a share still shows: an independent tester drained 14,000 shares in 0.93 s, and 7 in 0.51 s.
+| At e4d2f4a9 | 32,000 shares: drain, its CPU, the others' CPU | 100 shares | Goal |
+|---|---|---|---|
+| One copy | 3.1, 2.9, 5.4 s | 3.8, 3.3, 6.3 s, just before that commit | Met |
+| Two copies | 5.3, 4.7, 9.8 s | 3.2, 2.8, 6.1 s | **Missed: 1.66 times** |
+
+An earlier pair with two copies, on a busier machine, took 8.4 and 7.8 s. Such a drain asks each share's steward twice, once for the last copies and once for the further ones. To keep the first answer is the next thing to try.
+Nothing was lost in any run since the first change. With objects of 1 KB a share still shows: an independent tester drained 14,000 shares in 0.93 s, and 7 in 0.51 s.
 
 ## The decisions
 | Question | Chosen | Rejected |
