@@ -5,6 +5,7 @@ with which an independent review first showed the bug. The README's [known issue
 [the cost of all the fixes together](../runs/cost-of-1.1.md) was measured separately.
 
 ## Still open
+- [In full heaps, too few objects are counted as short of copies](jobs-full-heaps-count-too-few.md)
 - [A few of the simulator's seeds in 10,000 fail](jobs-rare-seeds-fail.md)
 - [Single puts can take the room that their readers need](store-single-puts-book-nothing.md)
 - [Every reader retains a dataset whose primary no node can take](datasets-every-reader-retains.md)

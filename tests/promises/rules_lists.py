@@ -1,12 +1,22 @@
 """The rules for `refs`: a list is whole, or raises and says what is lost."""
 
-from collections import Counter
+import functools
+from collections import Counter, defaultdict
 
 from history import FOREVER, MAKES, touching
 from verdict import JOB_ENDED, Verdict
 
 
 class ListRules(Verdict):
+    @functools.cached_property
+    def puts(self) -> dict:
+        """Each host's puts of what no worker owns."""
+        puts = defaultdict(dict)
+        for thing in self.things.values():
+            if not thing.worker:
+                puts[thing.put.host][thing.put.id] = thing.put
+        return puts
+
     def refs(self, call):
         job = self.h.jobs[call.job]
         if call.error == JOB_ENDED:
@@ -78,9 +88,16 @@ class ListRules(Verdict):
         return max(failed.values()) >= copies
 
     def may_cost(self, life) -> bool:
-        """A node that has drained costs nothing, if it could tell the catalog."""
-        return life.how != "drained" or bool(
-            touching(self.h.catalog_silence(life.host), life.t[2] - self.T, life.t[3])
+        """A node that has drained costs nothing, if it could tell the catalog. SIGINT after a drain
+        by hand leaves no time for that, if a put was under way.
+        """
+        h, end = self.h, life.t[2]
+        if life.how != "drained" or touching(h.catalog_silence(life.host), end - self.T, life.t[3]):
+            return True
+        drains = [e for e in h.events["drain"] if e.host == life.host and e.t[0] <= end <= e.t[3]]
+        return any(drain.workers_left is None for drain in drains) and any(
+            put.start <= life.t[3] and (put.end or FOREVER) >= end - self.T / 10
+            for put in self.puts[life.host].values()
         )
 
     def may_have_left_objects(self, put, call) -> bool:

@@ -93,6 +93,15 @@ def one_death_of_two_copies(s, bad):
     lost(s)
 
 
+def interrupted_after_a_drain(s, bad):
+    job(s)
+    s.event("drain", 14, 15, host=2, ok=True)
+    s.restart(2, 15, "drained")
+    put(s, 14.2 if bad else 14.95, "NodeUnreachable")
+    s.calls[-1]["op"] = "scatter"
+    refs(s, 77, error="ObjectLost", lost=1)
+
+
 def long_dead_member(s, bad):
     job(s)
     die(s, 3, 25 if bad else 27, 40)
@@ -122,6 +131,7 @@ CATALOG_CASES = [
     ("refs_complete", short_list),
     ("refs_complete", accepted_loss),
     ("refs_complete", lambda s, bad: (s.dataset(), die(s, 0, 11, 12), s.ls(13, *[1] * (not bad)))),
+    ("list_loss_cause", interrupted_after_a_drain),
     ("list_loss_cause", one_death_of_two_copies),
     ("list_says_lost", lambda s, bad: (job(s), die(s, 1, 15, 16), lost(s, lost=1 - bad))),
     ("list_says_lost", lambda s, bad: (job(s), die(s, 1, 15, 16), lost(s, accepted=bad))),

@@ -1,0 +1,29 @@
+# The tests that version 3.0 removed, replaced or loosened
+
+2027-01-10. Each author listed such changes, and an independent tester (a model) judged them. It read the diff of `tests/sim/checks` but for the second half of `listings.cc`, and those of the tests of tasks, values and cgroups.
+It judged the others from the authors' lists, after comparing the names of all tests before and after to find any that had been left out.
+
+| Tests | Change | Verdict |
+|---|---|---|
+| Hidden refs: three expected failures, and two tests of the scan of code | They now use the ref inside the task | As strict. `== 0` raises even for a known ref, so `bool` would test more |
+| A value takes nothing from a limit on memory | It raises beyond the limit, and no stray write crashes | Gone with the behaviour |
+| Covers, about 85 tests | Tests of snapshots | Gone with the feature |
+| A cleaner of `/dev/shm` | It now fails a run that it used to spare | **Looser,** but loud and documented |
+| A frozen writer of a put's file | Refused, where it succeeded | Follows the design |
+| A run waits only once for room | No successor | Accepted: several snapshots each wait, which is only a delay |
+| Cache gives way to a repair, a reader or a stopping node | Their opposites | Stricter |
+| Expected failures of four cases with no fix | Tests of the wait, or of the remedy | Accepted, since [the arguments](independent-test-3.0.md) hold |
+| `--peers`, guests, founding and namesakes, about 80 tests | Tests of identity, names and retiring | Gone with the features |
+| A name follows its node | Waits for `locations` | Accepted: the manual lets that lag, and `contains` is still checked at once |
+| Recorders, audits, claims and stamps, with their models and planted bugs | Tests and models of the catalog | Gone with the features |
+| Frees behind a firewall or a cut | The catalog is behind it too, and the other case has its own test | As strict |
+| Lists that raised `NodeUnreachable` for a loss | They raise `ObjectLost`, and a returned list still fails the test | As strict |
+| A list after two nodes fall together | First waits `1.5 T` for the shares to close | **Looser,** by design: otherwise there is a doubt, which another test checks |
+| Counts of jobs | Waited for | **Looser,** as the interface allows |
+| A cached dataset is promoted | At least one primary, and not exactly one | **Looser.** After an objection, a new test checks that exactly one stays |
+| A short heir has 400 objects, and not 100 | The same assertions | As strict |
+| Simulator: frees, ends and makes | No crash excuses their undoing, and only the catalog excuses an error | Stricter |
+| Simulator: lists | A lost object must be listed or reported | Stricter, but for counts and accepted doubts |
+| Simulator: a put without the catalog | May fail if some node was also unsound | **Looser** than "puts into open shares go on". On real nodes, none failed while three of six went |
+| Simulator: a node that has not joined | Its errors are excused | Accepted: a new state, which the manual describes |
+| The promise check | [Its own table](promises-of-3.0.md#the-rules-that-changed) | Written by this tester, so it needs another reader |
