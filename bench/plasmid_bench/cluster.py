@@ -118,7 +118,10 @@ class Cluster:
                     node.command.append(f"--exit-with={os.getpid()}")
                 with network.inside(host):
                     node.start()
-            launch.wait_until_whole(self.nodes)
+            for node in self.nodes:
+                node.wait_until_ready()
+            if not relayed:  # Their relays start later.
+                launch.wait_until_whole(self.nodes)
             self._cleanup = cleanup.pop_all()
         self.pids = [node.pid for node in self.nodes]
 
