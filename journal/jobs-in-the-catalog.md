@@ -65,7 +65,7 @@ Of eight bugs that were planted in these paths, 1,000 seeds of `job-cases` caugh
 |---|--:|---|
 | No free is announced | 0 | `RecordedFrees.ReachTheHoldersOfAPausedStewardBeforeTheyReturn` |
 | `end_job` tells no watcher itself | 0 | `RecordedEnds.StopPutsIntoOpenSharesOnANodeThatIsCutFromTheCatalog` |
-| A drain does not wait for an unrecorded end | 0 | `RecordedEnds.HoldUpADrainOnlyWhileTheCatalogIsThere` |
+| A drain does not wait for an unrecorded end | 0 | None. An independent tester (a model) planted it, and `RecordedEnds.HoldUpADrainOnlyWhileTheCatalogIsThere` still passed |
 | A returning node ignores the ends that it has missed | 1 | `RecordedEnds.ReachANodeThatWasAwayThoughAllOthersHaveRestarted` |
 
 ## Wrong guesses

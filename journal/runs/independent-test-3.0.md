@@ -77,6 +77,7 @@ Before any code, 27 counter-examples and traps went to the authors. These were t
 | 73f1fc55 | `mixed`, `detached`, `rolling` | 300105 | 124,161 | 2: one get of an ended job's object, as above |
 | b549a1b0 | `catalog`, `outages`, `jobs`, `churn` | 300106 | 210,434 | 6: five for a dataset's free, and a get like the last, on a node cut from the founder |
 | e4129cb3 | `catalog`, `rolling`, `jobs`, `outages` | 300107 | 152,392 | 1: an `ls` whose catalog came back 0.2 s before its deadline named every member, and not the catalog. It is not fixed |
+| b0b1638b | `heirs`, `scarce` | 300108 | 116,674 | 0 |
 
 **Seed 5512907** had been left untraced. Each of its errors was a put into a job that had been made behind a cut. The putting node could not tell that job from one that had ended, and raised `NodeUnreachable`, though its own copies had room. The catalog now answers that question.
 
@@ -87,6 +88,15 @@ Before any code, 27 counter-examples and traps went to the authors. These were t
 - A put's time limit did not count the catalog's absences.
 - `locations` had been given the stricter rule of `refs`.
 - A node that is drained by hand, and gets SIGINT in the middle of a put, was expected to leave no doubt.
+
+## Planted bugs that the simulator missed
+Six new planted bugs were taken off the list, since too few seeds caught them. Each was then planted against the related unit tests.
+
+| Bug | Caught by |
+|---|---|
+| No free is announced; `end_job` tells no watcher; a closer finds nothing | The tests that their entries name |
+| A returning node ignores missed ends | `EndedJobs.AreNotRevivedAfter...`, and not the test that its entry names |
+| A drain ignores an unrecorded end; a loss needs no verdict | No unit test. These are gaps |
 
 ## Not tried
 A real power cut or a disk that ignores `fsync`; NFS; real systemd, Kubernetes and Slurm; Amazon's servers; over 100 nodes; `plasmid.aio` and C++ for the new calls; etcd under the promise check, or with TLS, a full disk or a restore.

@@ -80,6 +80,7 @@ void Jobs::resign(OwnerId id) {
   if (!stewards_.contains(id)) return;
   const Share& share = *cluster_.shares.find(id);
   frees_.unfollow(share);
+  stewards_.at(id)->give_back_frees();
   core_.remove_steward(id);
   stewards_.erase(id);
   publisher_.forget(id);
@@ -123,7 +124,10 @@ std::optional<bool> Jobs::on_steward_message(PeerId link, const wire::Message& m
   if (const auto free = message.as<wire::Free>(); free && route.kind == RefKind::kOfJob) {
     if (free->items.size() > wire::kMostItems) return false;
     on_freed(*share, NumberSet::of(free->items).runs());
-    if (steward_for(*share) != nullptr) return std::nullopt;
+    if (Steward* steward = steward_for(*share)) {
+      steward->expect_free(peer_at(link), free->tag);
+      return std::nullopt;
+    }
     cluster_.peers.send(link, wire::Freed{{}, free->tag}, {});
     return true;
   }

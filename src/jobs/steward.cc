@@ -232,7 +232,9 @@ bool Steward::on_message(const wire::Message& message) {
   // An answer that names no share leaves it to the caller to tell the holders.
   if (const auto free = message.as<wire::Free>(); free && !roll_.is_complete()) {
     directory_.abandon(free->items, cluster_.context.now);
-    cluster_.peers.send(cluster_.peers.id_of(free->route.node), wire::Freed{{}, free->tag}, {});
+    const PeerId caller = cluster_.peers.id_of(free->route.node);
+    open_frees_.erase({caller, free->tag});
+    cluster_.peers.send(caller, wire::Freed{{}, free->tag}, {});
     return true;
   }
   if (const auto check = message.as<wire::CheckHolders>()) {
@@ -257,8 +259,15 @@ bool Steward::on_message(const wire::Message& message) {
   return directory_.on_message(message, cluster_.context.now);
 }
 
+void Steward::give_back_frees() {
+  for (const auto& [caller, tag] : std::exchange(open_frees_, {}))
+    cluster_.peers.send(caller, wire::Freed{{}, tag}, {});
+}
+
 bool Steward::pass_on(const wire::Message& message) {
   Worker& worker = *cluster_.tools.workers.at(share_.id);
+  if (const auto freed = message.as<wire::Freed>())
+    open_frees_.erase({cluster_.peers.id_of(freed->route.node), freed->tag});
   if (const auto drop = message.as<wire::Drop>(); drop && drop->items.empty()) {
     const PeerId holder = cluster_.peers.id_of(drop->route.node);
     if (!cluster_.is_absent(holder) && roll_.has_counted(holder)) roll_.recount(holder);

@@ -40,6 +40,9 @@ class Steward : public Agenda<Steward>::Entry {
   // The catalog has lost its counts, or has found this many objects lost.
   void recount() { wake().reported_.reset(); }
   void on_lost(std::uint64_t count);
+  void expect_free(PeerId caller, wire::Tag tag) { open_frees_.emplace(caller, tag); }
+  // For a steward that resigns. Their callers then tell the holders themselves.
+  void give_back_frees();
   void on_ask_commit(PeerId from, const wire::In<wire::AskCommit>& ask);
   void on_ask_refs(PeerId from, const wire::AskRefs& ask);
   // Each of its objects that has a copy has all.
@@ -104,6 +107,7 @@ class Steward : public Agenda<Steward>::Entry {
   std::optional<wire::ShareCounts> reported_;
   NumberSet found_;  // An heir's new records, since then.
   std::uint64_t unrecorded_lost_ = 0;
+  std::set<std::pair<PeerId, wire::Tag>> open_frees_;
   std::set<Address> hinted_;  // The holders that have been sent a Demote lately.
   Time hint_again_at_ = kNever;
   const bool may_overdraw_ =

@@ -115,7 +115,7 @@ class Etcd final : public Storage {
   }
 
   Result<> initialize(const Batch& first) {
-    const Result<> is_empty = read_leader().and_then([&](const std::string& leader) {
+    Result<> is_empty = read_leader().and_then([&](const std::string& leader) {
       leader_ = leader;
       return read_log(false);
     });

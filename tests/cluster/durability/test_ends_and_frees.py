@@ -9,7 +9,19 @@ import plasmid
 from faults import TIMEOUT
 from plasmid import datasets
 from plasmid_bench import network
-from support import frozen, in_parallel, wait_until
+from support import PATIENCE_SECONDS, frozen, in_parallel, wait_until
+
+
+@pytest.mark.parametrize("writer", [0, 1], ids=["on the steward's node", "on another"])
+def test_a_free_that_races_its_jobs_end_waits_for_no_timeout(start_cluster, background, writer):
+    cluster = start_cluster(2, timeout="1h")
+    driver, task = cluster.connect(0), cluster.connect(writer)
+    for lead in range(300):
+        job = driver.job("race")
+        freeing = background(driver.free, task.put_many([b"ACGT"] * 5, job=job))
+        time.sleep(lead * 1e-6)
+        driver.end_job(job)
+        freeing.result(PATIENCE_SECONDS)
 
 
 def test_any_number_of_short_jobs_can_follow_each_other(start_cluster):

@@ -24,3 +24,13 @@ def test_full_heaps_count_every_object_that_lacks_a_copy(start_cluster):
     stats = [store.stats() for store in stores[:3]]
     missing = 2 * saved - sum(each["objects"] for each in stats)
     assert sum(each["objects_short_of_copies"] for each in stats) >= missing
+
+
+@pytest.mark.xfail(
+    reason="journal/bugs/jobs-free-of-another-clusters-ref.md", raises=pytest.fail.Exception
+)
+def test_a_free_of_another_clusters_ref_raises(here, start_cluster):
+    elsewhere = start_cluster(1).connect()
+    ref = elsewhere.put(b"ACGT", job=elsewhere.job("other"))
+    with pytest.raises(plasmid.Error):
+        here.free(ref)
