@@ -23,7 +23,7 @@ The figures are from ten nodes with encryption, on three cores of a busy machine
 | Idle CPU, % of a core: before | 0.12 | 0.67 | 2.1 | 12 | 80 |
 | after | 0.12 | 0.30 | 0.39 | 1.0 | 1.2 |
 
-With the catalog, at 504ef3ba, ten nodes on loopback gave 5.5 to 6.6 µs for a put beside no job, and 6.1 to 7.5 µs beside 3,000, in three rounds each. Once the shares had closed, idle CPU was 0.08% and 0.09%.
+With the catalog, at 6ec663c6, ten nodes on loopback gave 5.5 to 6.6 µs for a put beside no job, and 6.1 to 7.5 µs beside 3,000, in three rounds each. Once the shares had closed, idle CPU was 0.08% and 0.09%.
 
 ## What remains
 A change of the view still wakes every steward, since each directory has its own copy of the roster. A join cost the node with 3,000 stewards 16 ms.

@@ -20,7 +20,7 @@ Each row includes those above it.
 | The other changes below (9a19172f, c74534d5) | 6.0, 5.2 | 5.2, 4.8 | 6.1, 5.6 |
 | *The same objects in 100 shares* | 4.0 before; 5.0, 6.5, 5.9 | 3.6 to 4.5 | 5.6 to 7.2 |
 
-Each change was then switched off alone, with the rest on, at 6c345c3a. The load was 30 to 140, so CPU time says more than the drain's.
+Each change was then switched off alone, with the rest on, at 4f3a2ad8. The load was 30 to 140, so CPU time says more than the drain's.
 
 | Without | Drain, s | Its CPU, s | The others' CPU, s |
 |---|--:|--:|--:|
@@ -40,7 +40,7 @@ With two copies they made no difference (5.8 against 5.7 s), and with objects of
 ## Where it stands
 The goal is at most 1.5 times the time in 100 shares. These are single runs.
 
-| At e4d2f4a9 | 32,000 shares: drain, its CPU, the others' CPU | 100 shares | Goal |
+| At f9a39bb2 | 32,000 shares: drain, its CPU, the others' CPU | 100 shares | Goal |
 |---|---|---|---|
 | One copy | 3.1, 2.9, 5.4 s | 3.8, 3.3, 6.3 s, just before that commit | Met |
 | Two copies | 5.3, 4.7, 9.8 s | 3.2, 2.8, 6.1 s | **Missed: 1.66 times** |

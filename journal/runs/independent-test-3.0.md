@@ -72,12 +72,12 @@ Before any code, 27 counter-examples and traps went to the authors. These were t
 |---|---|---|--:|---|
 | 92dbf09d, without a catalog | `jobs` | 5512907 | 81,043 | 4, traced below |
 | 5880bd87 | `catalog`, `outages` | 300102 | 93,407 | 20: the two false errors above about `copies` and a dataset's free |
-| 4c1ed2af | `jobs`; `heirs`, `waves` | 5512907; 300103 | 241,527 | 0 |
-| 73f1fc55 | `datasets`, `notices`, `joins`, `outages` | 300104 | 150,910 | 0 |
-| 73f1fc55 | `mixed`, `detached`, `rolling` | 300105 | 124,161 | 2: one get of an ended job's object, as above |
-| b549a1b0 | `catalog`, `outages`, `jobs`, `churn` | 300106 | 210,434 | 6: five for a dataset's free, and a get like the last, on a node cut from the founder |
-| e4129cb3 | `catalog`, `rolling`, `jobs`, `outages` | 300107 | 152,392 | 1: an `ls` whose catalog came back 0.2 s before its deadline named every member, and not the catalog. It is not fixed |
-| b0b1638b | `heirs`, `scarce` | 300108 | 116,674 | 0 |
+| 109ee884 | `jobs`; `heirs`, `waves` | 5512907; 300103 | 241,527 | 0 |
+| 79b02dda | `datasets`, `notices`, `joins`, `outages` | 300104 | 150,910 | 0 |
+| 79b02dda | `mixed`, `detached`, `rolling` | 300105 | 124,161 | 2: one get of an ended job's object, as above |
+| ea6b1257 | `catalog`, `outages`, `jobs`, `churn` | 300106 | 210,434 | 6: five for a dataset's free, and a get like the last, on a node cut from the founder |
+| f98fe486 | `catalog`, `rolling`, `jobs`, `outages` | 300107 | 152,392 | 1: an `ls` whose catalog came back 0.2 s before its deadline named every member, and not the catalog. It is not fixed |
+| 37168fa9 | `heirs`, `scarce` | 300108 | 116,674 | 0 |
 
 **Seed 5512907** had been left untraced. Each of its errors was a put into a job that had been made behind a cut. The putting node could not tell that job from one that had ended, and raised `NodeUnreachable`, though its own copies had room. The catalog now answers that question.
 
