@@ -192,8 +192,7 @@ class Scene : ClusterScene {
   void free_of_job() {
     as_any_worker([&](FakeNode& /*node*/, FakeWorker& worker) {
       const auto ref = forge_.make<Ref>();
-      worker.request(wire::Free{wire::route_of(ref), 0, ref.size % 2},
-                     std::span(&ref.id.number, 1));
+      worker.request(wire::Free{wire::route_of(ref), 0}, std::span(&ref.id.number, 1));
     });
   }
 

@@ -26,7 +26,6 @@ class Link final : public ListHook<Link>, private os::Poller::Handler {
   Link(Host& host, IoThreads& threads, Core& core, PeerId peer, const os::StoreFile& store)
       : host_(host),
         threads_(threads),
-        core_(core),
         peer_(peer),
         store_(store),
         channel_(core, peer, store.bytes()) {}
@@ -76,7 +75,6 @@ class Link final : public ListHook<Link>, private os::Poller::Handler {
 
   Host& host_;
   IoThreads& threads_;
-  Core& core_;
   PeerId peer_;
   const os::StoreFile& store_;
   Channel channel_;
