@@ -5,6 +5,7 @@ with which an independent review first showed the bug. The README's [known issue
 [the cost of all the fixes together](../runs/cost-of-1.1.md) was measured separately.
 
 ## Still open
+- [A dataset can keep two primaries after its writer's death](datasets-surplus-after-a-writers-death.md)
 - [A free of another cluster's ref returns, and frees nothing](jobs-free-of-another-clusters-ref.md)
 - [In full heaps, too few objects are counted as short of copies](jobs-full-heaps-count-too-few.md)
 - [A few of the simulator's seeds in 10,000 fail](jobs-rare-seeds-fail.md)

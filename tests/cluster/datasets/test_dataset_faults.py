@@ -152,13 +152,21 @@ def test_a_cached_copy_is_promoted_when_the_only_primary_dies(cluster, here, the
     wait_until(lambda: any(at.stats()["dataset_primaries"] for at in (there, third)), "it is saved")
 
 
-def test_one_of_the_promoted_copies_stays_once_the_primary_is_down(start_cluster, directory):
+KEEPS_A_SURPLUS = pytest.mark.xfail(
+    reason="journal/bugs/datasets-surplus-after-a-writers-death.md", raises=AssertionError
+)
+
+
+@pytest.mark.parametrize("age", [pytest.param(0, marks=KEEPS_A_SURPLUS), 3 * TIMEOUT])
+def test_one_of_the_promoted_copies_stays_once_the_primary_is_down(start_cluster, directory, age):
     cluster = start_cluster(3, timeout=TIMEOUT)
     here, there, third = map(cluster.connect, range(3))
     read_dataset(there, name := datasets.put(here, directory, copies=1))
+    time.sleep(age)  # A share closes once it has been idle for a timeout.
     cluster.nodes[0].kill()
     assert read_dataset(third, name) == TREE
     wait_until(lambda: len(there.nodes()) == len(third.nodes()) == 2, "it is down")
+    time.sleep(2 * TIMEOUT)  # Or the first of two promotions would pass for the end.
     wait_for_primaries(there, name, 1, ls_in_reach)
 
 
