@@ -316,7 +316,8 @@ class Network:
         links.append(f"link set switch address {_mac(CATALOG)}")
         links.append(f"addr add {self.address(CATALOG)}/16 dev switch")
         links += ["link set lo up", *self._neighbours_of(CATALOG, "switch")]
-        routes += [f"fdb add {_mac(CATALOG)} dev uplink{rack} master static" for rack in racks]
+        # A rack's bridge may have learned this one already, from the switch's own first packet.
+        routes += [f"fdb replace {_mac(CATALOG)} dev uplink{rack} master static" for rack in racks]
         self._switch.run("ip", links)
         self._switch.run("bridge", routes)
         self._switch.run("tc", caps)
