@@ -19,6 +19,7 @@ from plasmid_bench.network import Loopback
 ROOT = Path(__file__).resolve().parent.parent
 SEED = 7141  # Nothing was tuned on it. Take a new one for each version.
 PATIENCE_SECONDS = 400
+PLAIN = "--encrypt=false --no-job"  # As every version spells it.
 
 
 class Case(NamedTuple):
@@ -32,7 +33,7 @@ def job(options: str, mode: str = "cold") -> Case:
     """One run of the main job."""
     keys = {"s": "seconds", "limit": "wire_limit_seconds", "cpu": "cpu_seconds_per_gb"}
     figures = {name: f"{mode}/median/{key}" for name, key in keys.items()}
-    return Case(f"job --profile {options} --mode {mode} --runs 1 --seed {SEED}", figures)
+    return Case(f"job --profile {options} {PLAIN} --mode {mode} --runs 1 --seed {SEED}", figures)
 
 
 def job_on_peer(options: str, **variants: str) -> Case:
@@ -42,7 +43,7 @@ def job_on_peer(options: str, **variants: str) -> Case:
 
 
 def encrypted(case: Case) -> Case:
-    return Case(f"{case.command} --encrypt", case.figures)
+    return Case(f"{case.command.replace('--encrypt=false', '')} --encrypt", case.figures)
 
 
 def wave(variant: str) -> Case:

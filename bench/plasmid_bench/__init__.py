@@ -76,12 +76,13 @@ _SCENARIOS = {
 def main(argv: Sequence[str]) -> int:
     """Runs one scenario, and returns the exit status."""
     options, node_options = _parser().parse_known_args(argv)
-    # The wire limit and the systems that Plasmid is compared with all send clear text.
-    if not any(
-        option.partition("=")[0] in ("--encrypt", "--no-encrypt") for option in node_options
-    ):
-        node_options.insert(0, _CLEAR_TEXT)
-        print("The nodes run with --no-encrypt; --encrypt measures TLS.", file=sys.stderr)
+    if not {"--encrypt", "--no-encrypt"} & {option.partition("=")[0] for option in node_options}:
+        # The main job runs as its user must. The other scenarios isolate one cost each.
+        if options.scenario == "job":
+            node_options.insert(0, "--encrypt")
+        else:
+            node_options.insert(0, _CLEAR_TEXT)
+            print("The nodes run with --no-encrypt, unless you give --encrypt.", file=sys.stderr)
     options.node_options = node_options
     if options.build:
         return _run_on_other_build(options)

@@ -10,26 +10,34 @@ from plasmid_bench.racks import Racks
 
 
 class Demand(NamedTuple):
-    """Object i has size[i] bytes, is on node source[i], and must reach every node in readers[i]."""
+    """Object i has size[i] bytes, is on node source[i], and must reach every node in readers[i].
+
+    The store also makes `further_copies` of each, on nodes that it chooses.
+    """
 
     size: np.ndarray
     source: np.ndarray
     readers: np.ndarray  # Two dimensions. It has one row if all objects have the same readers.
+    further_copies: int = 0
 
 
 def least_traffic(demands: Sequence[Demand], place: np.ndarray) -> np.ndarray:
     """The bytes that must leave and enter each place, as two rows. Node i is in place[i].
 
     A place is a node or a rack. Anyone may relay an object, so it need leave its source's place
-    only once, and enter each other place only once.
+    only once, and enter each other place only once. Further copies are spread evenly over the
+    nodes, and spare the reads that find one in their own place.
     """
     count = int(place.max()) + 1
     least = np.zeros((2, count))
-    for size, source, readers in demands:
+    nodes = np.bincount(place)
+    for size, source, readers, further_copies in demands:
+        finds_one = np.minimum(1, further_copies * nodes / np.maximum(len(place) - nodes, 1))
+        least[1] += further_copies * size.sum() * nodes / len(place)
         origin, leaves = place[source], np.zeros(len(size), bool)
         places = place[readers] if len(readers) != 1 else np.unique(place[readers])[None]
         for column in np.broadcast_to(places, (len(size), places.shape[1])).T:
-            least[1] += np.bincount(column, size * (column != origin), count)
+            least[1] += np.bincount(column, size * (column != origin), count) * (1 - finds_one)
             leaves |= column != origin
         least[0] += np.bincount(origin, size * leaves, count)
     return least

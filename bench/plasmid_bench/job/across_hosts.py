@@ -69,13 +69,16 @@ class _Host(Host):
         """Does all that may happen before the clock."""
         self.start_node(one_run.store_sizes(self._workload, self._options.batch)[self.rank])
         self.start_worker(self._role)
-        index = self.ask("sealing the index", "index") if self.rank == DRIVER else None
-        index = self.meeting.step(
-            "preparing a worker", index and bytes(index).hex(), lambda refs: refs[DRIVER]
-        )
+        names = None
+        if self.rank == DRIVER:
+            index, job = self.ask("sealing the index", "index"), self.ask("naming the job", "job")
+            names = [index and bytes(index).hex(), job and job.id]
+        index, job = self.meeting.step("preparing a worker", names, lambda said: said[DRIVER])
         if self.is_task:
             ref = index and plasmid.Ref.from_bytes(bytes.fromhex(index))
             self.ask("fetching the index", "learn_index", ref, self._workload.warm)
+        elif self.rank != DRIVER:
+            self.ask("finding the job", "learn_job", job)
         self.meeting.step("learning of the index")
 
     def run_clock(self, *, faulty: bool) -> dict[str, Any]:
@@ -122,7 +125,7 @@ class _Host(Host):
     def _role(self, store: plasmid.Store) -> object:
         rank, options, (job,) = self.rank, self._options, self._workload.jobs
         if rank == DRIVER:
-            return Driver(store, job=job)
+            return Driver(store, job=job, copies=self._workload.profile.job_copies)
         if self.is_task:
             delay, eager = float(self._workload.start_delays[rank]), options.gather == "eager"
             return Task(store, job=job, worker=rank, mailbox=self.inbox(), delay=delay, eager=eager)

@@ -45,9 +45,10 @@ def store_sizes(workload: Workload, batch: int) -> list[int]:
     # A scatter stages through a quarter of the store at most. At the real size a whole batch fits.
     staged = 4 * np.minimum(produced, largest_batch)
     profile = workload.profile
-    # Any node may get a further copy of the index, and twice its part of the arguments'.
+    # Any node may get twice its part of the arguments' further copies, and any one of the index.
     further = ((profile.job_copies or 1) - 1) * 2 * sizes.sum() * profile.jobs / profile.nodes
-    further += profile.index_bytes * ((profile.job_copies or 1) > 1)
+    if (profile.job_copies or 1) > 1:
+        further += profile.index_bytes * np.isin(np.arange(profile.nodes), profile.producers)
     return [store_for(int(size)) for size in workload.stored_bytes() + staged + further]
 
 
@@ -63,7 +64,7 @@ def measure(
             progress("  fetching the index before the clock")
         for crew in crews:
             index = crew.driver.ask("index")
-            ask_all(crew.producers, "learn_options", crew.driver.ask("put_options"))
+            ask_all(crew.producers, "learn_job", crew.driver.ask("job"))
             ask_all(crew.tasks + crew.victims, "learn_index", index, workload.warm)
         if options.against:
             _wait_for_idle_links(network, profile.nodes)

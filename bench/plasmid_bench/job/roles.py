@@ -35,9 +35,9 @@ class Driver:
         """The index's ref, if the job has an index."""
         return self._index
 
-    def put_options(self) -> dict[str, Any]:
-        """What the producers must add to their calls."""
-        return self._options
+    def job(self) -> "plasmid.Job | None":
+        """The Plasmid job, if there is one."""
+        return self._options.get("job")
 
 
 class Producer:
@@ -65,9 +65,11 @@ class Producer:
                 mail[mailboxes[task]].append(place)
             self._calls.append((begin, make_arguments(job, call), nodes, mail))
 
-    def learn_options(self, options: dict[str, Any]) -> None:
-        """Is given the driver's put_options() before the clock."""
-        self._options = options
+    def learn_job(self, job: "plasmid.Job | str | None") -> None:
+        """Is given the driver's job before the clock, or from another host its id."""
+        if isinstance(job, str):
+            (job,) = (each for each in self._store.jobs() if each.id == job)
+        self._options = {"job": job} if job else {}
 
     def run(self, start: float) -> dict[str, float]:
         """Returns when every argument is saved and its ref is sent."""

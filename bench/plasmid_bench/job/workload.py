@@ -140,11 +140,12 @@ class Workload:
             self.start_delays = random.uniform(0, latest, profile.nodes)
 
     def demands(self) -> list[wire.Demand]:
-        """The scatters, the gathers and the broadcast."""
+        """The scatters, the gathers and the broadcast, whose copies are made before the clock."""
+        further_copies = (self.profile.job_copies or 1) - 1
         index, tasks = np.array([self.moving_index_bytes]), np.array([self.profile.tasks])
         return [
             wire.Demand(self._size, self._producer, self._holder[:, None]),
-            wire.Demand(self._size, self._holder, self._task[:, None]),
+            wire.Demand(self._size, self._holder, self._task[:, None], further_copies),
             wire.Demand(index, np.array([DRIVER]), tasks),
         ]
 

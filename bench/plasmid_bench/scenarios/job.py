@@ -57,8 +57,16 @@ def add_options(add: Callable[..., object]) -> None:
     add(
         "--in-job",
         type=parse.at_least(1),
+        default=2,
         metavar="COPIES",
-        help="put all objects into a job with so many copies; the wire limit counts only one",
+        help="put all objects into a job with so many copies; default: 2",
+    )
+    add(
+        "--no-job",
+        dest="in_job",
+        action="store_const",
+        const=None,
+        help="each object has one copy, and its worker owns it",
     )
     add("--slow-links", type=parse.fraction, default=0, help="share of tasks at a quarter rate")
     # A harder workload, with no gain of its own: readers join a broadcast that is under way. Off
@@ -115,7 +123,8 @@ def run(options: Namespace) -> dict[str, object]:
             f"{names[variant]}, {mode}" if len(names) > 1 else mode: results[variant][mode]
             for mode, variant in itertools.product(modes, names)
         }
-        _print(_describe(options.profile, profile, hosts), profile, labelled)
+        title = f"{_describe(options.profile, profile, hosts)}\n{_describe_settings(options)}"
+        _print(title, profile, labelled)
     return {"profile": dataclasses.asdict(profile), **results.pop("plasmid"), **results}
 
 
@@ -155,7 +164,9 @@ def _on_this_machine(profile: Profile, options: Namespace) -> Iterator[_Measure]
     ) as network:
 
         def measure(number: int, warm: bool, variant: str) -> one_run.Figures:
-            workload = Workload(profile, options.seed, number, warm=warm)
+            is_peer = variant not in ("plasmid", profile.fault)  # A peer keeps one copy.
+            own = dataclasses.replace(profile, job_copies=None) if is_peer else profile
+            workload = Workload(own, options.seed, number, warm=warm)
             if variant == "tcp":
                 return on_tcp.measure(network, workload)
             if variant.startswith("mpi-"):
@@ -211,8 +222,8 @@ def _choose_profile(options: Namespace, hosts: Hosts | None) -> Profile:
     )
     if hosts and (profile.workers > 1 or options.connection_rate):
         raise BenchError("--hosts runs one worker a host, and caps nothing: give --workers 1")
-    if options.in_job and (hosts or options.against == "ray"):
-        raise BenchError("--in-job takes neither --hosts nor --against ray")
+    if (options.in_job or 1) > nodes:
+        raise BenchError(f"{nodes} nodes cannot hold {options.in_job} copies: lower --in-job")
     if options.connection_rate and not profile.rate:
         raise BenchError("--connection-rate needs capped links: add --rate")
     if (profile.slow_links or profile.stagger) and not profile.rate:
@@ -281,6 +292,14 @@ def _describe(name: str, profile: Profile, hosts: Hosts | None) -> str:
     if profile.stagger:
         parts.append("staggered (over limit is the p99 of each task's wait over its own bytes)")
     return ", ".join(parts)
+
+
+def _describe_settings(options: Namespace) -> str:
+    is_clear = {"--no-encrypt", "--encrypt=false"} & {*options.node_options}
+    copies = f"{options.in_job} copies" if (options.in_job or 1) > 1 else "one copy"
+    ours = f"{'In clear text' if is_clear else 'Encrypted'}, {'in a job ' * bool(options.in_job)}"
+    peer = ". The peer sends clear text, and keeps one copy" if options.against else ""
+    return f"{ours}with {copies}{peer}"
 
 
 def _print(title: str, profile: Profile, results: dict[str, dict]) -> None:

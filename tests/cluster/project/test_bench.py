@@ -53,6 +53,21 @@ def test_the_wire_limit_is_the_busiest_link_over_its_rate(warm):
     assert workload.wire_limit() == pytest.approx(max(load.values()) * 8 / 10e9, rel=1e-9)
 
 
+@pytest.mark.parametrize(("warm", "seconds"), [(False, 1.37), (True, 0.96)])
+def test_the_wire_limit_counts_a_second_copy_less_the_reads_that_it_spares(warm, seconds):
+    profile = dataclasses.replace(PROFILES["dense"], job_copies=2)
+    assert Workload(profile, 0, 0, warm=warm).wire_limit() == pytest.approx(seconds, abs=0.015)
+
+
+@pytest.mark.parametrize(
+    ("options", "copies", "encrypts"), [("", 2, True), ("--no-job --no-encrypt", None, False)]
+)
+def test_the_job_is_encrypted_and_has_two_copies_unless_told_otherwise(options, copies, encrypts):
+    results = bench(f"{SMALL_JOB} --runs 1 --mode cold {options}")
+    assert results["profile"]["job_copies"] == copies
+    assert ("--encrypt" in results["options"]["node_options"]) == encrypts
+
+
 @pytest.mark.parametrize("against", ["", "--against ray"])
 def test_calls_times_each_call_and_each_crowd(against):
     small = "--singles 20 --many 50 --calls 64 --threads 2 --workers 2 --runs 1"

@@ -19,8 +19,9 @@ from plasmid_bench.network import Network
 from plasmid_bench.racks import Racks
 from support import ROOT
 
-# A broadcast of 2 MB that lasts over 3 s, so that a fault hits it even on a busy machine.
-SLOW_BROADCAST = f"{SMALL_JOB} --rate 5Mbit --arguments 2 --runs 1 --timeout 5s"
+# A broadcast of 2 MB that lasts over 3 s, so that a fault hits it even on a busy machine. In a job,
+# one task's node would have the index already.
+SLOW_BROADCAST = f"{SMALL_JOB} --no-job --rate 5Mbit --arguments 2 --runs 1 --timeout 5s"
 
 
 def test_an_uplink_sets_the_wire_limit_if_it_is_the_busiest():
@@ -112,7 +113,7 @@ def test_the_job_across_hosts_outlives_a_relay_that_is_cut_off(tmp_path):
 @needs_root
 @pytest.mark.parametrize(("peer", "key"), [("tcp", "tcp"), ("mpi", "mpi-pipeline")])
 def test_peers_move_the_same_bytes_over_the_same_links(peer, key):
-    options = f"--rate 50Mbit --racks 2 --runs 1 --mode cold --against {peer}"
+    options = f"--no-job --rate 50Mbit --racks 2 --runs 1 --mode cold --against {peer}"
     results = bench(f"{SMALL_JOB} {options} --mpi-algorithms pipeline")
     ours, theirs = results["cold"]["median"], results[key]["cold"]["median"]
     assert theirs["wire_limit_seconds"] == ours["wire_limit_seconds"]
