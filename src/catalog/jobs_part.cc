@@ -67,7 +67,8 @@ void JobsPart::save(const Job& job) {
   Fields value;
   value.add(info.quota).add(info.creator).add(info.creator_node).add(info.copies);
   value.add(info.has_default_copies).add(info.made_at_ns).add_list(info.label_text());
-  host_.put(kLivingJobs, Fields().add(info.id), value.add(job.maker).add(job.used_until.count()));
+  value.add(job.maker).add(job.used_until.count()).add(info.parent);
+  host_.put(kLivingJobs, Fields().add(info.id), value);
 }
 
 void JobsPart::save_counters() {
@@ -97,6 +98,8 @@ bool JobsPart::load(Table table, FieldReader& key, FieldReader& value) {
                     .maker = value.take<std::uint64_t>(),
                     .used_until = Duration(value.take<Duration::rep>()),
                     .has_lost_watchers = true};
+  if (const JobId parent = jobs_[info.id].info.parent = value.take<JobId>(); parent != JobId{})
+    children_[{parent, std::string(info.label_text())}] = info.id;
   return table == kLivingJobs && wire::is_made_by_worker(info.id);
 }
 
@@ -132,6 +135,7 @@ bool JobsPart::on_request(const Call& call, const wire::Message& request) {
 
 void JobsPart::make(const Call& call, const wire::RecordJob& record) {
   const wire::JobInfo& info = record.job;
+  if (info.parent != JobId{}) return make_child(call, record);
   const Maker* maker = find_in(makers_, call.incarnation);
   if (maker == nullptr || record.sequence > maker->sequence) {
     if (!wire::is_made_by_worker(info.id) || jobs_.contains(info.id) || info.copies < 1 ||
@@ -145,6 +149,39 @@ void JobsPart::make(const Call& call, const wire::RecordJob& record) {
   nodes_.emplace(call.session, call.node);
   const wire::JobState state = watch(call, {info.id, {}, 1}, Duration(record.use_ns));
   host_.reply(call, wire::JobStates{announcements_}, std::span(&state, 1));
+}
+
+// Finds the child, or makes it. A repeat must not revive the id of one that has ended since.
+void JobsPart::make_child(const Call& call, const wire::RecordJob& record) {
+  const wire::JobInfo* parent = living(record.job.parent);
+  const std::pair name(record.job.parent, std::string(record.job.label_text()));
+  const Maker* maker = find_in(makers_, call.incarnation);
+  const bool is_repeat = maker != nullptr && record.sequence <= maker->sequence;
+  if (parent == nullptr || (is_repeat && !children_.contains(name)))
+    return host_.refuse(call, ErrorCode::kJobEnded, "the job has ended, or is another cluster's");
+  if (!children_.contains(name)) {
+    if (!wire::is_made_by_worker(record.job.id) || jobs_.contains(record.job.id) ||
+        parent->parent != JobId{} || parent->id == wire::kDatasetJob) {
+      return host_.refuse(call, ErrorCode::kInvalidArgument, "that job cannot have a shuffle");
+    }
+    wire::JobInfo info = *parent;
+    info.id = children_[name] = record.job.id;
+    info.parent = parent->id;
+    info.label = record.job.label;
+    save(jobs_[info.id] = {info, 0, clock_});
+  }
+  if (!is_repeat) note_maker(call.incarnation, record.sequence);
+  nodes_.emplace(call.session, call.node);
+  const wire::JobState state = watch(call, {children_.at(name), {}, 1}, Duration(record.use_ns));
+  host_.reply(call, wire::JobStates{announcements_}, std::span(&state, 1));
+}
+
+std::vector<JobId> JobsPart::children_of(JobId id) const {
+  std::vector<JobId> ids;
+  for (auto next = children_.lower_bound({id, {}});
+       next != children_.end() && next->first.first == id; ++next)
+    ids.push_back(next->second);
+  return ids;
 }
 
 // A make is repeated only while its call waits, so only the latest makers are remembered.
@@ -175,18 +212,24 @@ wire::JobState JobsPart::watch(const Call& call, const wire::JobQuestion& questi
       next = nodes_.contains(*next) ? std::next(next) : job.watchers.erase(next);
   }
   job.watchers.insert(call.session);
-  if (question.is_used != 0 && job.info.creator != OwnerId{} && job.used_until < clock_ + use) {
-    job.used_until = clock_ + use;
-    save(job);
+  Job& top = jobs_.contains(job.info.parent) ? jobs_.at(job.info.parent) : job;
+  if (question.is_used != 0 && top.info.creator != OwnerId{} && top.used_until < clock_ + use) {
+    top.used_until = clock_ + use;
+    save(top);
   }
-  return {job.info, Fate::kLives, (clock_ - job.used_until).count()};
+  return {job.info, Fate::kLives, (clock_ - top.used_until).count()};
 }
 
 // A job that has ended before may not have been told of yet.
 void JobsPart::end(const Call& call, std::span<const JobId> ids) {
   std::set<Address> nodes;
   bool may_lack_some = false;
+  std::vector<JobId> with_children;
   for (const JobId id : ids) {
+    if (jobs_.contains(id)) std::ranges::copy(children_of(id), std::back_inserter(with_children));
+    with_children.push_back(id);
+  }
+  for (const JobId id : with_children) {
     const auto found = jobs_.find(id);
     may_lack_some = may_lack_some || found == jobs_.end() || found->second.has_lost_watchers;
     if (found == jobs_.end()) continue;
@@ -200,9 +243,12 @@ void JobsPart::end(const Call& call, std::span<const JobId> ids) {
   host_.reply(call, wire::Watchers{may_lack_some}, std::vector(nodes.begin(), nodes.end()));
 }
 
-void JobsPart::end(JobId id) {
+void JobsPart::end(JobId id) {  // NOLINT(misc-no-recursion): a child has no children.
   const auto ended = jobs_.extract(id);
   if (!ended) return;
+  for (const JobId child : children_of(id)) end(child);
+  const wire::JobInfo& info = ended.mapped().info;
+  children_.erase({info.parent, std::string(info.label_text())});
   for (const SessionId watcher : ended.mapped().watchers) untold_[watcher].push_back(id);
   host_.erase(kLivingJobs, Fields().add(id));
   host_.shares().on_job_ended(id);

@@ -26,6 +26,7 @@ class JobsPart final : public Part {
     for (const JobId id : {kStandingJob, wire::kDatasetJob}) visit(*wire::built_in_job(id));
     for (const auto& [id, job] : jobs_) visit(job.info);
   }
+  std::vector<JobId> children_of(JobId id) const;
   // Whether a life that the catalog remembers has numbered that share of a job.
   bool is_of_this_cluster(OwnerId share);
   // These two are of the jobs whose drivers are workers of that incarnation.
@@ -52,6 +53,7 @@ class JobsPart final : public Part {
   };
 
   void make(const Call& call, const wire::RecordJob& record);
+  void make_child(const Call& call, const wire::RecordJob& record);
   void note_maker(std::uint64_t incarnation, std::uint64_t sequence);
   wire::JobState watch(const Call& call, const wire::JobQuestion& question, Duration use);
   std::vector<JobId> driven_from(std::uint64_t incarnation) const;
@@ -64,6 +66,7 @@ class JobsPart final : public Part {
 
   Host& host_;
   std::map<JobId, Job> jobs_;
+  std::map<std::pair<JobId, std::string>, JobId> children_;  // By parent and label.
   Map<std::uint64_t, Maker> makers_;
   std::set<std::uint64_t> first_numbers_;  // Of all lives, as of that version of the members.
   std::uint32_t numbered_at_ = 0;

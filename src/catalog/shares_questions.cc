@@ -208,9 +208,8 @@ void SharesPart::answer(const Call& call, const wire::ReadShares& read) {
 
 void SharesPart::tell_totals(const Call& call) {
   std::vector<wire::JobTotal> totals;
-  host_.jobs().for_each_living([&](const wire::JobInfo& job) {
-    wire::JobTotal total{job};
-    if (const auto* ids = find_in(by_job_, job.id)) {
+  const auto add = [this](JobId job, wire::JobTotal& total) {
+    if (const auto* ids = find_in(by_job_, job)) {
       for (const OwnerId id : *ids) {
         const Share& share = shares_.at(id);
         const std::uint64_t live = share.numbers.live();
@@ -221,9 +220,15 @@ void SharesPart::tell_totals(const Call& call) {
         total.doubts += doubt_of(id, share) != 0 ? 1 : 0;
       }
     }
-    if (const auto* usages = find_in(usages_, job.id)) {
+    if (const auto* usages = find_in(usages_, job)) {
       for (const auto& [session, usage] : *usages) total.usage += usage;
     }
+  };
+  host_.jobs().for_each_living([&](const wire::JobInfo& job) {
+    if (job.parent != JobId{}) return;
+    wire::JobTotal total{job};
+    add(job.id, total);
+    for (const JobId child : host_.jobs().children_of(job.id)) add(child, total);
     if (wire::is_made_by_worker(job.id) ||
         (job.id == kStandingJob && total.objects + total.doubts > 0)) {
       totals.push_back(total);

@@ -75,7 +75,7 @@ Result<Job> Client::job(std::string_view label, const JobOptions& options) {
   std::ranges::copy(label, job.label.begin());
   Call call(session);
   call.send(wire::MakeJob{0, job});
-  const auto done = call.wait_for<wire::Done>(deadline, 0);
+  const auto done = call.wait_for<wire::Done>(deadline, 1);
   if (done && !options.detached) session.set_own_job(job.id, true);
   if (done) return to_job(session, {job});
   Call undo(session);

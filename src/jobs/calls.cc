@@ -75,8 +75,11 @@ std::optional<Error> MakeCall::objection() const {
 }
 
 void MakeCall::start() {
-  asked_ = jobs_.ledger().make(
-      job_, [this](const catalog::Reply& reply) { reply.failure ? fail(reply.error) : finish(); });
+  asked_ = jobs_.ledger().make(job_, [this](const catalog::Reply& answer) {
+    const auto made = answer.as<wire::JobStates>();
+    if (!made || made->items.empty()) return fail(answer.error);
+    reply<wire::Done>(std::array{wire::Outcome{static_cast<std::uint64_t>(made->items[0].job.id)}});
+  });
 }
 
 std::optional<Error> EndCall::objection() const {

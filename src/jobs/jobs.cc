@@ -40,7 +40,7 @@ void Jobs::describe(const wire::Route& route, const wire::JobInfo& job,
   share.job = job;
   share.opened_at = opened_at;
   core_.catalog().witness(opened_at);
-  cluster_.store.set_job(share.id, job.id, job.quota);
+  cluster_.store.set_job(share.id, job.top(), job.quota);
   if (std::exchange(share.is_unknown, false) || share.has_frees) frees_.to_check().add(share.id);
   if (share.has_ended) return;
   ledger_.add(share);

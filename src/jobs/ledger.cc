@@ -80,6 +80,7 @@ void Ledger::merge(const catalog::Reply& reply) {
     entry.job.reset();
     if (fate == Fate::kLives) {
       entry.job = job;
+      if (job.parent != JobId{}) children_.emplace(job.parent, job.id);
       entry.known_at = cluster_.catalog.position();
       entry.recorded_until = cluster_.context.now - Duration(unused_ns);
     } else if (entry.shares.empty()) {
@@ -96,6 +97,7 @@ void Ledger::add(const Share& share) {
   entry.shares.insert(share.id);
   if (entry.job && entry.known_at != wire::CatalogPosition{}) return;
   entry.job = share.job;
+  if (share.job.parent != JobId{}) children_.emplace(share.job.parent, id);
   entry.job->has_named_copies = 0;
   entry.known_at = share.opened_at;
   entry.recorded_until = cluster_.context.now;
@@ -107,7 +109,7 @@ void Ledger::remove(const Share& share) {
     found->second.shares.erase(share.id);
 }
 
-void Ledger::on_ended(JobId id) {
+void Ledger::on_ended(JobId id) {  // NOLINT(misc-no-recursion): a child has no children.
   constexpr std::size_t kMostRemembered = 1024;
   if (!wire::is_made_by_worker(id) || !ended_.insert(id).second) return;
   ended_in_order_.push_back(id);
@@ -116,10 +118,16 @@ void Ledger::on_ended(JobId id) {
     ended_in_order_.pop_front();
   }
   unasked_.erase(id);
+  while (true) {
+    const auto child = children_.lower_bound({id, JobId{}});
+    if (child == children_.end() || child->first != id) break;
+    on_ended(children_.extract(child).value().second);
+  }
   const auto ended = jobs_.extract(id);
   if (!ended) return;
   const Entry& entry = ended.mapped();
   if (entry.job) made_here_.erase({entry.job->creator, id});
+  if (entry.job) children_.erase({entry.job->parent, id});
   ended_shares_.insert(ended_shares_.end(), entry.shares.begin(), entry.shares.end());
 }
 

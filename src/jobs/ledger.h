@@ -84,6 +84,7 @@ class Ledger final : private catalog::Follower {
   std::map<JobId, Entry> jobs_;
   std::set<std::pair<OwnerId, JobId>> made_here_;  // Those that end with a worker.
   std::set<std::pair<OwnerId, JobId>> taken_up_;   // Perhaps an earlier life's, and their users.
+  std::set<std::pair<JobId, JobId>> children_;     // With their parents first.
   std::set<JobId> unasked_;
   std::list<catalog::Pending> watches_;
   Set<JobId> ended_;

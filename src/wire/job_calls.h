@@ -40,13 +40,16 @@ struct JobInfo {
   std::uint16_t has_named_copies = 0;    // Only for a share: its puts have asked for their number.
   std::int64_t made_at_ns = 0;           // As in Book.
   std::array<char, Job::kLongestLabel> label{};  // Padded with zeros.
+  // A shuffle is a child job. It has its parent's settings, counts as part of it, and ends with it.
+  JobId parent{};
 
+  JobId top() const { return parent == JobId{} ? id : parent; }
   std::string_view label_text() const { return {label.begin(), std::ranges::find(label, '\0')}; }
   // For messages.
   std::string name() const {
     if (id == kStandingJob) return "detached objects";
     if (id == kDatasetJob) return "datasets";
-    return "job \"" + std::string(label_text()) + '"';
+    return (parent == JobId{} ? "job \"" : "shuffle \"") + std::string(label_text()) + '"';
   }
 };
 
@@ -65,7 +68,8 @@ struct AskJobId {
 };
 
 // The worker has the id first, so that it can end a job whose answer it did not wait for. A creator
-// must be this connection. Answered by Done with no items, once the job is recorded.
+// must be this connection. Answered by Done once the job is recorded. Its one value is the id,
+// which is an earlier job's if the parent has a child with that label.
 struct MakeJob {
   static constexpr std::uint32_t kKind = 240;
   Tag tag;
