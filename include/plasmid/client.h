@@ -121,6 +121,11 @@ struct ByteRange {
   std::optional<std::uint64_t> length{};  // The default is the rest of the object.
 };
 
+struct RefRange {
+  Ref ref;
+  ByteRange range;
+};
+
 // A sealed object, read in place. It stays valid for as long as the View lives, even after the
 // object is freed, the Client is closed or the node dies. So does a forked child's copy of the
 // View.
@@ -136,6 +141,7 @@ class View {
 
   // Another View of the same object, which shares nothing that copy_on_write() has given.
   View clone() const;
+  View slice(std::uint64_t offset, std::uint64_t length) const;  // The same, of a part of it.
 
   // The same bytes, writable, for as long as the View lives. Pages are shared until they are
   // written, and nobody else sees what is written. A second call gives the same memory: clone() the
@@ -396,11 +402,11 @@ class Client {
 
   // Fetches the object to this node unless it is here, and pins it for as long as the View lives.
   [[nodiscard]] Result<View> get(const Ref& ref, const GetOptions& options = {});
-  // Moves and checks only the blocks that cover the range, so the object need not fit in this
-  // node's store. The blocks go with the View. A range past the object's end gives
-  // kInvalidArgument.
+  // These move only the ranges, which last until the call's last View of their object ends.
   [[nodiscard]] Result<View> get_range(const Ref& ref, const ByteRange& range,
                                        const GetOptions& options = {});
+  [[nodiscard]] std::vector<Result<View>> get_ranges(std::span<const RefRange> ranges,
+                                                     const GetOptions& options = {});
   // Gets all the objects at once, so they must fit in the store together.
   [[nodiscard]] std::vector<Result<View>> get_many(std::span<const Ref> refs,
                                                    const GetOptions& options = {});

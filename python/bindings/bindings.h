@@ -65,6 +65,8 @@ std::vector<Ref> to_refs(nb::handle iterable);
 std::vector<Ref> one_or_many_refs(nb::handle object);
 
 ByteRange to_range(std::int64_t offset, std::optional<std::int64_t> length);
+// From an iterable of (ref, offset, length).
+std::vector<RefRange> to_ranges(nb::handle iterable);
 bool is_closed(nb::handle store);
 nb::list to_dicts(const std::vector<Owned>& all);
 // The arguments of plasmid.Job.

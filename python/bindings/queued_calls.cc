@@ -149,14 +149,18 @@ Number queue_adopt(Queue& queue, nb::handle object, nb::handle into) {
   return make(queue, {work_for(ref.size), job.has_value()}, call, only_ref);
 }
 
-Number queue_get_range(Queue& queue, nb::handle object, std::int64_t offset,
-                       std::optional<std::int64_t> length, bool verify) {
-  const Ref& ref = to_ref(object);
-  const ByteRange range = to_range(offset, length);
-  const auto call = [=](Client& client, const Wait& wait) {
-    return client.get_range(ref, range, {wait, verify});
-  };
-  return ask(queue, call, to_memoryview, {work_for(range.length.value_or(ref.size))});
+Number queue_get_ranges(Queue& queue, nb::handle objects, bool verify) {
+  std::vector<RefRange> ranges = to_ranges(objects);
+  std::uint64_t bytes = 0;
+  for (const auto& [ref, range] : ranges) bytes += range.length.value_or(ref.size);
+  return queue.start(
+      [ranges = std::move(ranges), verify](Client& client, const Wait& wait) {
+        return client.get_ranges(ranges, {wait, verify});
+      },
+      [](std::vector<Result<View>> views, const nb::object& /*scope*/) {
+        return unwrap_all(views, to_memoryview);
+      },
+      {work_for(bytes)});
 }
 
 Number queue_push(Queue& queue, nb::handle objects, const std::string& node) {
@@ -240,7 +244,7 @@ void bind_queued_calls(nb::class_<Queue>& queue) {
     return ask(
         self, [=](Client& client, const Wait& wait) { return client.drain({wait, force, limit}); });
   };
-  queue.def("get_range", &queue_get_range, "ref"_a, "offset"_a, "length"_a.none(), "verify"_a)
+  queue.def("get_ranges", &queue_get_ranges, "ranges"_a, "verify"_a)
       .def("push", &queue_push, "refs"_a, "node"_a)
       .def("locations_many", &queue_locations, "refs"_a)
       .def("contains", contains, "ref"_a)

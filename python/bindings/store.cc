@@ -4,6 +4,7 @@
 #include <nanobind/stl/optional.h>
 #include <nanobind/stl/string.h>
 #include <nanobind/stl/string_view.h>
+#include <nanobind/stl/tuple.h>
 #include <nanobind/stl/vector.h>
 
 #include <array>
@@ -147,6 +148,13 @@ class Store {
       return client_->get_many(refs, {.wait = wait, .verify = verify});
     };
     auto views = blocking(timeout, get, refs.size() <= kFewObjects);
+    return unwrap_all(views, to_memoryview);
+  }
+
+  nb::list get_ranges(nb::handle objects, Timeout timeout, bool verify) {
+    const std::vector<RefRange> ranges = to_ranges(objects);
+    const auto get = [&](const Wait& wait) { return client_->get_ranges(ranges, {wait, verify}); };
+    auto views = blocking(timeout, get, ranges.size() <= kFewObjects);
     return unwrap_all(views, to_memoryview);
   }
 
@@ -307,7 +315,11 @@ void bind_reading(nb::class_<Store>& store) {
            "Returns a read-only memoryview of the object, fetching it to this node if need be.\n\n"
            "The object stays pinned until the view is released or collected. Its bytes are\n"
            "checked first. With verify=False, a copy that was already here is not.\n"
-           "With `offset` or `length`, only the blocks of that range are moved and checked.")
+           "With `offset` or `length`, only that range is moved.")
+      .def("get_ranges", &Store::get_ranges, "ranges"_a, timeout_argument(), nb::kw_only(),
+           "verify"_a = true,
+           "Gets each (ref, offset, length) at once, and returns their views in order.\n\n"
+           "Only those bytes are moved. It fails as get_many does.")
       .def("get_many", &Store::get_many, "refs"_a, timeout_argument(), nb::kw_only(),
            "verify"_a = true,
            "Gets all the objects at once, and returns their views in order.\n\n"
@@ -381,6 +393,18 @@ nb::list to_dicts(const std::vector<Owned>& all) {
 ByteRange to_range(std::int64_t offset, std::optional<std::int64_t> length) {
   if (offset >= 0 && length.value_or(0) >= 0) return {static_cast<std::uint64_t>(offset), length};
   raise({ErrorCode::kInvalidArgument, "offset and length count bytes, and cannot be negative"});
+}
+
+std::vector<RefRange> to_ranges(nb::handle iterable) {
+  std::vector<RefRange> ranges;
+  for (const nb::handle item : to_tuple(iterable)) {
+    std::tuple<nb::handle, std::int64_t, std::optional<std::int64_t>> range;
+    if (!nb::try_cast(item, range))
+      throw nb::type_error("a range is (ref, offset, length), with numbers of at most 63 bits");
+    const auto& [ref, offset, length] = range;
+    ranges.push_back({to_ref(ref), to_range(offset, length)});
+  }
+  return ranges;
 }
 
 bool is_closed(nb::handle store) { return nb::cast<const Store&>(store).is_closed(); }

@@ -267,7 +267,7 @@ class Queue:
         self, size: int, *, copies: int = 1, detached: bool = False, job: Job | None = None
     ) -> int: ...
     def seal(self, draft: Draft) -> int: ...
-    def get_range(self, ref: Ref, offset: int, length: int | None, verify: bool) -> int: ...
+    def get_ranges(self, ranges: Iterable[tuple[Ref, int, int | None]], verify: bool) -> int: ...
     def adopt(self, ref: Ref, *, job: Job | None = None) -> int: ...
     def job(self, label: str, copies: int | None, quota: int, detached: bool) -> int: ...
     def push(self, refs: Ref | Iterable[Ref], node: str) -> int: ...
@@ -440,9 +440,20 @@ class Store:
 
         The object stays pinned until the view is released or collected. Its bytes are
         checked first. With verify=False, a copy that was already here is not.
-        With `offset` or `length`, only the blocks of that range are moved and checked.
+        With `offset` or `length`, only that range is moved.
         """
 
+    def get_ranges(
+        self,
+        ranges: Iterable[tuple[Ref, int, int | None]],
+        timeout: float | None = None,
+        *,
+        verify: bool = True,
+    ) -> list[memoryview]:
+        """Gets each (ref, offset, length) at once, and returns their views in order.
+
+        Only those bytes are moved. It fails as get_many does.
+        """
     def get_many(
         self, refs: Iterable[Ref], timeout: float | None = None, *, verify: bool = True
     ) -> list[memoryview]:

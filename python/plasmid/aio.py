@@ -30,6 +30,7 @@ __all__ = ["AsyncPush", "AsyncStore", "AsyncStream", "NewJob", "connect"]
 
 T = TypeVar("T")
 Pending = Coroutine[Any, Any, T]
+Range = tuple[Ref, int, int | None]
 
 
 async def connect(
@@ -96,9 +97,9 @@ class AsyncStore:
         length: int | None = None,
     ) -> memoryview:
         """Returns a read-only view of the object or of a range, fetching that if need be."""
-        if offset != 0 or length is not None:
-            return await self._ask(timeout, Queue.get_range, ref, offset, length, verify)
         try:
+            if offset != 0 or length is not None:
+                return (await self.get_ranges([(ref, offset, length)], timeout, verify=verify))[0]
             return (await self.get_many([ref], timeout, verify=verify))[0]
         except Error as error:
             raise copy_of(error.results[0] if error.results else error) from None
@@ -119,6 +120,12 @@ class AsyncStore:
         finally:
             pending.clear()  # Or an error's traceback would keep the request alive.
 
+    async def get_ranges(
+        self, ranges: Iterable[Range], timeout: float | None = None, *, verify: bool = True
+    ) -> list[memoryview]:
+        """Gets each (ref, offset, length) at once, and returns their views in order."""
+        return await self._ask(timeout, Queue.get_ranges, ranges, verify)
+
     # values.loads says what `writable` gains, why it is off and when to turn it on.
     async def get_value(
         self,
@@ -132,13 +139,13 @@ class AsyncStore:
         """Returns what put_value was given. WARNING: this unpickles, as Store.get_value does."""
         if columns is None or not isinstance(ref, Ref):
             return values.loads(await self.get(ref, timeout, verify=verify), writable=writable)
-        get = partial(self.get, ref, verify=verify)
         reading = read_columns(ref.size, columns, writable=writable)
         async with time_limit(timeout, self.store):
             try:
                 ranges = next(reading)
                 while True:
-                    ranges = reading.send([await get(offset=a, length=n) for a, n in ranges])
+                    wanted = [(ref, *each) for each in ranges]
+                    ranges = reading.send(await self.get_ranges(wanted, verify=verify))
             except StopIteration as end:
                 return end.value
 

@@ -110,16 +110,13 @@ class Store(_native.Store):
         if columns is None or not isinstance(ref, Ref):
             return values.loads(self.get(ref, timeout, verify=verify), writable=writable)
         began = time.monotonic()
-
-        def get(offset: int, length: int) -> memoryview:
-            left = timeout and timeout - min(max(timeout, 0), time.monotonic() - began)
-            return self.get(ref, left, verify=verify, offset=offset, length=length)
-
         reading = read_columns(ref.size, columns, writable=writable)
         try:
             ranges = next(reading)
             while True:
-                ranges = reading.send([get(*each) for each in ranges])
+                left = timeout and timeout - min(max(timeout, 0), time.monotonic() - began)
+                wanted = [(ref, *each) for each in ranges]
+                ranges = reading.send(self.get_ranges(wanted, left, verify=verify))
         except StopIteration as end:
             return end.value
 

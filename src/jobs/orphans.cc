@@ -8,24 +8,24 @@ Request::Uses Orphans::on_request(OwnerId worker, const wire::Message& message) 
   constexpr std::size_t kMostLearnt = 4096;  // Refs may be made up.
   Request::Uses uses;
   ++requests_;
+  const auto note = [&](std::span<const Ref> refs) {
+    OwnerId last{};
+    for (const Ref& ref : refs) {
+      if (!ref.is_of_job() || std::exchange(last, ref.id.owner) == ref.id.owner) continue;
+      Share* share = uses.shares.size() < kMostLearnt ? &cluster_.shares.learn(wire::route_of(ref))
+                                                      : cluster_.shares.find(last);
+      if (share == nullptr || std::exchange(share->last_request, requests_) == requests_) continue;
+      uses.shares.push_back(last);
+      on_use(*share, worker);
+    }
+  };
   const wire::Cases cases{
       [&](const wire::In<wire::Allocate>& allocate) { uses.job = allocate.job; },
       [&](const wire::In<wire::Scatter>& scatter) { uses.job = scatter.job; },
       [&](const wire::In<wire::AskShare>& ask) { uses.job = ask.job; },
       [&](const wire::In<wire::ListRefs>& list) { uses.job = list.job; },
-      [&](const auto& of_refs) {
-        OwnerId last{};
-        for (const Ref& ref : of_refs.items) {
-          if (!ref.is_of_job() || std::exchange(last, ref.id.owner) == ref.id.owner) continue;
-          Share* share = uses.shares.size() < kMostLearnt
-                             ? &cluster_.shares.learn(wire::route_of(ref))
-                             : cluster_.shares.find(last);
-          if (share == nullptr || std::exchange(share->last_request, requests_) == requests_)
-            continue;
-          uses.shares.push_back(last);
-          on_use(*share, worker);
-        }
-      },
+      [&](const wire::In<wire::GetRange>& get) { note({&get.ref, 1}); },
+      [&](const auto& of_refs) { note(of_refs.items); },
   };
   wire::Kinds<wire::Get, wire::GetRange, wire::Stream, wire::Push, wire::Seal, wire::Allocate,
               wire::Scatter, wire::AskShare, wire::ListRefs>::dispatch(message, cases);

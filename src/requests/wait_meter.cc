@@ -20,6 +20,7 @@ std::unique_ptr<WaitMeter> WaitMeter::start(WaitMeters& all, const Request& requ
   const wire::Cases cases{
       [&](const wire::In<wire::Allocate>& allocate) { job = allocate.job; },
       [&](const wire::In<wire::Replicate>& replicate) { share = replicate.route; },
+      [&](const wire::In<wire::GetRange>& get) { share = wire::route_of(get.ref); },
       [&](const auto& of_refs) {
         if (!of_refs.items.empty()) share = wire::route_of(of_refs.items.front());
       },

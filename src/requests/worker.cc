@@ -341,9 +341,10 @@ void Worker::pass_on(wire::Tag tag, std::span<const Pin> copies, const Share& sh
 }
 
 bool Worker::on_get_range(const wire::In<wire::GetRange>& get) {
-  if (get.items.size() != 1 || !get.blocks.is_within(Layout(get.items.front().size))) return false;
-  if (RangeRead::suits(tools_.store, get.items.front())) return start<RangeRead>(get.tag, get);
-  return start<Gather>(get.tag, wire::In<wire::Get>{{get.tag, get.verify}, get.items});
+  if (!RangeRead::is_valid(get)) return false;
+  if (RangeRead::suits(tools_.store, get.ref)) return start<RangeRead>(get.tag, get);
+  const wire::In<wire::Get> whole{{get.tag, get.verify}, std::span(&get.ref, 1)};
+  return show_at_once(whole) || start<Gather>(get.tag, whole);
 }
 
 bool Worker::on_locate(const wire::In<wire::Locate>& locate) {

@@ -22,7 +22,6 @@
 #include "requests/put/open_puts.h"
 #include "requests/request.h"
 #include "store/store.h"
-#include "transfer/pull/sum_lists.h"
 #include "wire/worker_messages.h"
 
 namespace plasmid {
@@ -83,7 +82,6 @@ struct WorkerTools {
   CallBookings call_bookings{context, store, transfer};
   Pace pace{context.settings};
   Checks checks{context, store};
-  SumLists sum_lists{};
   WaitMeters meters{context, transfer.roster().shares()};
   jobs::Jobs* jobs = nullptr;
   OpenPuts::Founder* founder = nullptr;

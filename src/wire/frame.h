@@ -41,6 +41,7 @@ struct Piece {
   std::uint32_t overtakes = 0;
   Holds holds = Holds::kNothing;  // Why it is missing, if it is.
   std::array<std::uint8_t, 3> unused{};
+  std::uint64_t slice_sum = 0;  // See Sender::sum_of_slice().
 
   bool is_missing() const { return length == kMissing; }
   std::uint32_t payload_size() const { return is_missing() ? 0 : length; }

@@ -79,6 +79,12 @@ struct Answers {
   Tag tag;
 };
 
+// Makes a grant one of only some of a block, whose Piece then brings a checksum of its own.
+struct Slicing {
+  std::uint32_t offset = 0;
+  std::uint32_t block_length = 0;  // Zero: the grant is of the whole block.
+};
+
 // "Send me this block; it has a place." Each is answered by one Piece, in order unless express.
 struct Grant {
   static constexpr std::uint32_t kKind = 3;
@@ -91,6 +97,7 @@ struct Grant {
   std::uint8_t yields = 0;     // It is for a repair, which no call waits for.
   std::uint32_t unit = 0;      // The block's number in the swarm, if there is one.
   SwarmKey swarm{};
+  Slicing slice{};
 };
 
 // "I have it, but am swamped: try that node first." The grant is then answered as missing.

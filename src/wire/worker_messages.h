@@ -5,7 +5,7 @@
 #include <array>
 #include <cstdint>
 
-#include "base/block_range.h"
+#include "base/layout.h"
 #include "plasmid/job.h"
 #include "plasmid/ref.h"
 #include "wire/codec.h"
@@ -141,14 +141,16 @@ struct Get {
   std::uint32_t marks_checked = 0;  // See Got.
 };
 
-// Items: one ref. Answered by Got, whose view is of the whole object unless it says kOnlyBlocks. If
-// the Got has no item, the worker sends a Get instead.
+// Items: ranges of the object, in order, which are not empty and do not overlap. Answered by Got,
+// whose view is of the whole object unless it says kOnlyRanges. If the Got has no item, the worker
+// sends a Get instead.
 struct GetRange {
   static constexpr std::uint32_t kKind = 80;
-  using Item = Ref;
+  using Item = Extent;
   Tag tag;
-  Tag verify = 0;
-  BlockRange blocks;
+  Tag verify;
+  std::uint64_t bytes_of_call;  // With the ranges of its other objects.
+  Ref ref;
 };
 
 // For a read that has got StoreFull. Answered by SpilledBlock.
@@ -316,9 +318,7 @@ struct Done {
 struct Got {
   static constexpr std::uint32_t kKind = 78;
   static constexpr std::uint64_t kChecked = 1;
-  // These two answer a GetRange: see BlockRange::room().
-  static constexpr std::uint64_t kOnlyBlocks = 2;
-  static constexpr std::uint64_t kWithList = 4;
+  static constexpr std::uint64_t kOnlyRanges = 2;  // Of a GetRange, as a RangePacker lays them.
   static std::uint64_t offset_in(const Outcome& outcome) { return outcome.value & ~(kGranule - 1); }
   using Item = Outcome;
   Tag tag;

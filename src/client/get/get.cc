@@ -148,10 +148,14 @@ View::~View() = default;
 
 Bytes View::bytes() const { return state_->stored.subspan(state_->start, state_->size); }
 
-View View::clone() const {
+View View::clone() const { return slice(0, state_->size); }
+
+View View::slice(std::uint64_t offset, std::uint64_t length) const {
   const State& view = *state_;
-  auto twin = std::make_unique<State>(view.session, view.offset, view.stored, view.size);
-  twin->start = view.start;
+  offset = std::min(offset, view.size);
+  auto twin = std::make_unique<State>(view.session, view.offset, view.stored,
+                                      std::min(length, view.size - offset));
+  twin->start = view.start + offset;
   twin->private_bytes = view.private_bytes;
   if (!view.private_bytes) view.session->memory().share_view(view.offset);
   return View(std::move(twin));

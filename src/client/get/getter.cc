@@ -191,16 +191,12 @@ std::uint64_t Getter::check_some(std::size_t place) {
   const Ref& ref = refs_[place];
   const Layout layout(ref.size);
   const std::uint64_t in_step = layout.is_small() ? 1 : (kBytesInStep / layout.block_size()) + 1;
-  const std::uint32_t first = std::max(checked_blocks_, blocks_.first);
-  const std::uint32_t end = std::min(blocks_.end, layout.data_blocks());
+  const std::uint32_t first = checked_blocks_;
+  const std::uint32_t end = layout.data_blocks();
   checked_blocks_ = static_cast<std::uint32_t>(std::min<std::uint64_t>(first + in_step, end));
   if (pinned) {
-    const Bytes stored = (*pinned)->stored;
-    // A step from zero to zero checks only the list of checksums.
-    auto damaged = first > 0 && first == blocks_.first
-                       ? layout.find_damage(stored, ref.checksum, 0, 0)
-                       : std::nullopt;
-    if (!damaged) damaged = layout.find_damage(stored, ref.checksum, first, checked_blocks_);
+    const auto damaged =
+        layout.find_damage((*pinned)->stored, ref.checksum, first, checked_blocks_);
     if (!layout.is_small()) {
       // The pages would count as this process's memory, although it may never read them.
       const std::uint64_t from = layout.extent(first).offset;
@@ -236,8 +232,7 @@ Result<> Getter::check(Deadline& deadline) {
     const std::size_t place = places_[checked_];
     const std::uint64_t size = refs_[place].size;
     // A stream that is polled by an event loop goes on hashing in steps.
-    const bool may_ask = size >= kLeastForNode && blocks_.is_all_of(Layout(size)) &&
-                         (watch_ || !deadline.timeout_ends_verifying());
+    const bool may_ask = size >= kLeastForNode && (watch_ || !deadline.timeout_ends_verifying());
     if (may_ask && !is_vouched_for_[place] && checked_blocks_ == 0 && pinned_[place]) {
       if (auto asked = ask_node_to_check(place, deadline); !asked) return asked;
     }

@@ -59,9 +59,6 @@ class Getter {
   // Checks an object that a stream has pinned. `watch` is the tag of the stream's wire::Verify.
   Getter(std::shared_ptr<Session> session, const Ref& ref, Pinned pinned, wire::Tag watch);
 
-  // The other blocks of a large object are not hashed. REQUIRES: it has not been waited for.
-  void check_only(BlockRange blocks) { blocks_ = blocks; }
-
   // Succeeds once each object is sound or has failed. An error concerns only this wait.
   Result<> wait(Deadline& deadline);
   // The results. If the last wait failed, the objects that it left unfinished get its error.
@@ -81,7 +78,6 @@ class Getter {
   std::span<const Ref> refs_;
   bool verify_;
   Purpose purpose_ = Purpose::kRead;
-  BlockRange blocks_{0, ~std::uint32_t{0}};
   std::optional<Call> watch_;  // A wire::Verify, so that asking again starts no new timeout.
   wire::Tag watch_tag_ = 0;    // Of `watch_`, or of a stream's.
   std::optional<Call> get_;    // While it is unanswered.

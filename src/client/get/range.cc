@@ -1,72 +1,199 @@
-// The get of some of an object's bytes.
+// Gets of ranges. The ranges of one object are joined where they touch, and make one request.
 #include <fmt/core.h>
 
+#include <deque>
+
+#include "base/ranges.h"
 #include "client/client_state.h"
 #include "client/get/getter.h"
 
 namespace plasmid {
 namespace {
 
-Pinned finish_get(Getter& getter, BlockRange blocks, Deadline& deadline) {
-  getter.check_only(blocks);
-  return std::move(getter.take(getter.wait(deadline)).front());
-}
+constexpr std::uint64_t kCheapestGap = 128;  // A grant and its answer take about as many bytes.
+constexpr std::uint64_t kHashedBetweenPolls = 8 * kMiB;
+constexpr int kMostDamagedCopies = 8;
 
-// The pin is of the whole object, or of only its blocks. `range` becomes relative to it.
-Pinned pin_range(const std::shared_ptr<Session>& session, const Ref& ref, Extent& range,
-                 bool verify, Deadline& deadline) {
-  const Layout layout(ref.size);
-  const BlockRange blocks = BlockRange::covering(layout, range);
-  if (!blocks.is_all_of(layout)) {
-    Call watch(*session);
-    watch.mark_unhurried();
-    watch.send(wire::Verify{}, std::span(&ref, 1));
-    Call call(*session);
+// What a call wants of one object.
+class ObjectRanges {
+ public:
+  ObjectRanges(const std::shared_ptr<Session>& session, const Ref& ref)
+      : session_(session), ref_(ref) {}
+
+  const Ref& ref() const { return ref_; }
+  std::uint64_t bytes() const { return bytes_; }
+  bool is_whole() const { return bytes_ == ref_.size; }
+
+  // REQUIRES: ranges are added in the order of their offsets.
+  void add(Extent range) {
+    // An empty range takes a byte, so that it fails as any read of that object would.
+    if (range.length == 0 && ref_.size > 0) range = {std::min(range.offset, ref_.size - 1), 1};
+    if (ranges_.empty() || range.offset > ranges_.back().end() + kCheapestGap)
+      ranges_.push_back({range.offset, 0});
+    Extent& last = ranges_.back();
+    const std::uint64_t more = range.end() - std::min(range.end(), last.end());
+    last.length += more;
+    bytes_ += more;
+  }
+
+  void ask(wire::Tag watch, std::uint64_t bytes_of_call, bool is_last = true) {
+    request_ = {0, watch, bytes_of_call, ref_};
+    Call& call = call_.emplace(*session_);
     call.throttle();
-    if (ref.home == session->address()) call.mark_local();
-    call.send(wire::GetRange{0, watch.tag(), blocks}, std::span(&ref, 1));
-    auto got = call.wait_for<wire::Got>(deadline, std::nullopt);
+    if (ref_.home == session_->address()) call.mark_local();
+    if (!is_last) call.mark_unhurried();
+    call.send(request_, ranges_);
+  }
+
+  void finish(bool verify, Deadline& deadline) {
+    for (int tries = 1;; ++tries) {
+      pinned_ = receive(deadline);
+      call_.reset();
+      if (!pinned_ || !verify || !places_.empty() || (*pinned_)->private_bytes) return;
+      const Result<> sound = check(deadline);
+      if (sound) return;
+      pinned_ = fail(sound.error());
+      if (sound.error().code != ErrorCode::kObjectCorrupt || tries == kMostDamagedCopies) return;
+      ask(request_.verify, bytes_);
+    }
+  }
+  void set_whole(Pinned pinned) { pinned_ = std::move(pinned); }
+
+  // REQUIRES: it has finished, and the range was added.
+  Result<View> view_of(Extent range) {
+    if (!pinned_) return fail(pinned_.error());
+    if (!all_) all_.emplace(std::move(*pinned_));
+    if (places_.empty()) return all_->slice(range.offset, range.length);
+    const auto joined = std::ranges::upper_bound(ranges_, range.offset, {}, &Extent::offset) - 1;
+    return all_->slice(places_[joined - ranges_.begin()] + range.offset - joined->offset,
+                       range.length);
+  }
+
+ private:
+  Pinned receive(Deadline& deadline) {
+    auto got = call_->wait_for<wire::Got>(deadline, std::nullopt);
     if (got && got->empty()) {
-      call.send(wire::Get{.verify = watch.tag()}, std::span(&ref, 1));
-      got = call.wait_for<wire::Got>(deadline, 1);
+      call_->send(wire::Get{.verify = request_.verify}, std::span(&ref_, 1));
+      got = call_->wait_for<wire::Got>(deadline, 1);
     }
     if (!got && got.error().code == ErrorCode::kStoreFull) {
-      Pinned copy = SpilledCopy(session, ref, watch.tag()).wait(deadline);
+      Pinned copy = SpilledCopy(session_, ref_, request_.verify).wait(deadline);
       if (!copy || *copy != nullptr) return copy;
     }
-    if (!got) return fail_for(ref, got.error());
-    call.keep_pins();
-    const wire::Outcome& outcome = got->front();
-    if ((outcome.value & wire::Got::kOnlyBlocks) != 0) {
-      range.offset -= blocks.bytes(layout).offset;
-      const std::uint64_t room = blocks.room(layout, (outcome.value & wire::Got::kWithList) != 0);
-      return take_pin(session, {.id = ref.id, .size = room}, outcome);
-    }
-    if (!verify) return take_pin(session, ref, outcome);
-    Getter getter(session, ref, take_pin(session, ref, outcome), watch.tag());
-    return finish_get(getter, blocks, deadline);
+    if (!got) return fail_for(ref_, got.error());
+    call_->keep_pins();
+    if ((got->front().value & wire::Got::kOnlyRanges) == 0)
+      return take_pin(session_, ref_, got->front());
+    RangePacker packer;
+    for (const Extent range : ranges_) places_.push_back(packer.place(range));
+    return take_pin(session_, {.id = ref_.id, .size = packer.size()}, got->front());
   }
-  Getter getter(session, std::span(&ref, 1), verify);
-  return finish_get(getter, blocks, deadline);
+
+  // Hashes the blocks that the ranges touch, in this node's own copy. The node drops that if it
+  // agrees that it is damaged.
+  Result<> check(Deadline& deadline) {
+    const Layout layout(ref_.size);
+    const View::State& view = **pinned_;
+    std::optional<std::uint32_t> damaged = layout.audit(view.stored, ref_.checksum, layout.root());
+    std::uint64_t checked = layout.is_small() ? ref_.size : 0;  // Up to here.
+    std::uint64_t polled = 0;
+    for (const Extent range : ranges_) {
+      while (!damaged && checked < range.end()) {
+        const auto block =
+            static_cast<std::uint32_t>(std::max(checked, range.offset) / layout.block_size());
+        if (!layout.is_intact(view.stored, ref_.checksum, block)) damaged = block;
+        checked = layout.extent(block).end();
+        if (checked - polled < kHashedBetweenPolls) continue;
+        // The pages would count as this process's memory, although it may never read them.
+        session_->memory().drop_resident({view.offset + polled, checked - polled});
+        polled = checked;
+        if (deadline.check() == ErrorCode::kCancelled)
+          return fail_for(ref_, gave_up(ErrorCode::kCancelled, session_->node()));
+      }
+    }
+    if (!damaged) return {};
+    session_->ask_for_audit({ref_.id, *damaged});
+    return fail(describe({ErrorCode::kObjectCorrupt, Cause::kNone, session_->address()}, ref_.id));
+  }
+
+  const std::shared_ptr<Session>& session_;
+  const Ref& ref_;
+  std::vector<Extent> ranges_;
+  std::uint64_t bytes_ = 0;
+  wire::GetRange request_{};
+  std::optional<Call> call_;
+  Pinned pinned_;
+  std::vector<std::uint64_t> places_;  // Of `ranges_`, unless the pin is of the whole object.
+  std::optional<View> all_;
+};
+
+Result<Extent> extent_of(const RefRange& wanted) {
+  const auto& [ref, range] = wanted;
+  const std::uint64_t size = std::min(ref.size, Layout::kLargestObject);
+  if (range.offset <= size && range.length.value_or(0) <= size - range.offset)
+    return Extent{range.offset, range.length.value_or(size - range.offset)};
+  const std::string length = range.length ? fmt::format(" with length {}", *range.length) : "";
+  return fail_for(ref, {ErrorCode::kInvalidArgument,
+                        fmt::format("offset {}{} goes past its end: it has {} bytes", range.offset,
+                                    length, size)});
+}
+
+// An object that is wanted whole is an ordinary get, which is cached and may join a swarm.
+void fetch_ranges(const std::shared_ptr<Session>& session, std::deque<ObjectRanges>& objects,
+                  const GetOptions& options) {
+  Deadline deadline(options.wait);
+  std::vector<Ref> whole;
+  std::vector<Ref> partial;
+  std::uint64_t bytes = 0;
+  for (const ObjectRanges& object : objects) {
+    (object.is_whole() ? whole : partial).push_back(object.ref());
+    bytes += object.bytes();
+  }
+  Getter getter(session, whole, options.verify);
+  Call watch(*session);
+  watch.mark_unhurried();
+  if (!partial.empty()) watch.send(wire::Verify{}, one_of_each_kind(partial));
+  for (std::size_t left = partial.size(); ObjectRanges & object : objects) {
+    if (!object.is_whole()) object.ask(watch.tag(), bytes, --left == 0);
+  }
+  std::vector<Pinned> pinned = getter.take(getter.wait(deadline));
+  for (auto next = pinned.begin(); ObjectRanges & object : objects)
+    object.is_whole() ? object.set_whole(std::move(*next++))
+                      : object.finish(options.verify, deadline);
 }
 
 }  // namespace
 
-Result<View> Client::get_range(const Ref& ref, const ByteRange& range, const GetOptions& options) {
-  const std::uint64_t size = std::min(ref.size, Layout::kLargestObject);
-  if (range.offset > size || range.length.value_or(0) > size - range.offset) {
-    const std::string length = range.length ? fmt::format(" with length {}", *range.length) : "";
-    return fail_for(ref, {ErrorCode::kInvalidArgument,
-                          fmt::format("offset {}{} goes past its end: it has {} bytes",
-                                      range.offset, length, size)});
+std::vector<Result<View>> Client::get_ranges(std::span<const RefRange> ranges,
+                                             const GetOptions& options) {
+  std::vector<Result<View>> views;
+  views.reserve(ranges.size());
+  const Result<> allowed = check_count(ranges.size());
+  std::vector<Result<Extent>> extents;
+  std::vector<std::size_t> order;
+  for (const RefRange& wanted : ranges) {
+    extents.push_back(allowed ? extent_of(wanted) : fail(allowed.error()));
+    if (extents.back()) order.push_back(extents.size() - 1);
   }
-  Extent bytes{range.offset, range.length.value_or(size - range.offset)};
-  Deadline deadline(options.wait);
-  Pinned pinned = pin_range(state_->session, ref, bytes, options.verify, deadline);
-  if (!pinned) return fail(pinned.error());
-  (*pinned)->start = bytes.offset;
-  (*pinned)->size = bytes.length;
-  return View(std::move(*pinned));
+  std::ranges::sort(order, {},
+                    [&](std::size_t i) { return std::tie(ranges[i].ref, extents[i]->offset); });
+  std::deque<ObjectRanges> objects;
+  std::vector<ObjectRanges*> object_of(ranges.size());
+  for (const std::size_t i : order) {
+    if (objects.empty() || objects.back().ref() != ranges[i].ref)
+      objects.emplace_back(state_->session, ranges[i].ref);
+    objects.back().add(*extents[i]);
+    object_of[i] = &objects.back();
+  }
+  fetch_ranges(state_->session, objects, options);
+  for (std::size_t i = 0; i < ranges.size(); ++i)
+    views.push_back(
+        extents[i].and_then([&](Extent range) { return object_of[i]->view_of(range); }));
+  return views;
+}
+
+Result<View> Client::get_range(const Ref& ref, const ByteRange& range, const GetOptions& options) {
+  return std::move(get_ranges(std::array{RefRange{ref, range}}, options).front());
 }
 
 }  // namespace plasmid

@@ -5,9 +5,27 @@
 #include "requests/store_full.h"
 
 namespace plasmid {
+namespace {
+
+Lane lane_of(const wire::In<wire::GetRange>& get) {
+  if (get.bytes_of_call <= kLargestLoneRead) return Lane::kLoneReads;
+  std::uint64_t bytes = 0;
+  for (const Extent range : get.items) bytes += range.length;
+  return bytes <= Layout::kLargestSmallObject ? Lane::kSmallReads : Lane::kLargeReads;
+}
+
+}  // namespace
+
+bool RangeRead::is_valid(const wire::In<wire::GetRange>& get) {
+  const std::uint64_t size = std::min(get.ref.size, Layout::kLargestObject);
+  std::uint64_t end = 0;
+  return !get.items.empty() && std::ranges::all_of(get.items, [&](Extent range) {
+    return range.offset >= std::exchange(end, range.end()) && range.offset < size &&
+           range.length - 1 < size - range.offset;
+  });
+}
 
 bool RangeRead::suits(const Store& store, const Ref& ref) {
-  if (Layout(ref.size).is_small()) return false;
   const Copy* here = store.find(ref.id);
   if (here == nullptr) return true;
   return here->matches(ref) &&
@@ -15,10 +33,10 @@ bool RangeRead::suits(const Store& store, const Ref& ref) {
 }
 
 RangeRead::RangeRead(Worker& worker, wire::Tag tag, const wire::In<wire::GetRange>& get)
-    : OwnerRequest(worker, tag, wire::route_of(get.items.front())), ref_(get.items.front()) {
+    : OwnerRequest(worker, tag, wire::route_of(get.ref)), ref_(get.ref) {
   asked_at_ = Verify::start_of_call(worker, get.verify);
-  download_.emplace(RangeDownload::Tools{context_, store_, transfer_, worker.tools().sum_lists},
-                    ref_, get.blocks, [this] { enlist(worker_.tools().deferred, *this); });
+  download_.emplace(RangeDownload::Tools{context_, store_, transfer_}, ref_, get.items,
+                    lane_of(get), [this] { enlist(worker_.tools().deferred, *this); });
 }
 
 void RangeRead::start() {
@@ -110,8 +128,7 @@ void RangeRead::on_answer(const wire::In<wire::Located>& located) {
 }
 
 void RangeRead::show() {
-  const std::uint64_t marks = wire::Got::kChecked | wire::Got::kOnlyBlocks |
-                              (download_->room_has_list() ? wire::Got::kWithList : 0);
+  const std::uint64_t marks = wire::Got::kChecked | wire::Got::kOnlyRanges;
   reply<wire::Got>(std::array{wire::Outcome{worker_.views().add(download_->room()) | marks}});
 }
 

@@ -1,6 +1,6 @@
-// A worker's get of some blocks of a large object that is not in this node's memory.
+// A worker's get of some ranges of an object that is not in this node's memory.
 //
-// The blocks get a room of their own, which lasts as long as the worker's view. The read follows
+// The ranges get a room of their own, which lasts as long as the worker's view. The read follows
 // the object's fetch without taking its bytes, so the Fetcher chooses the holder, finds another and
 // gives the verdicts, as for any get. The read asks the owner only if no holder had a fresh lease.
 #pragma once
@@ -17,10 +17,11 @@ class RangeRead final : public OwnerRequest,
                         private Fetcher::Waiter,
                         private Leases::Waiter {
  public:
+  static bool is_valid(const wire::In<wire::GetRange>& get);
   // If not, the request is a Gather of the whole object, which moves nothing.
   static bool suits(const Store& store, const Ref& ref);
 
-  // REQUIRES: suits(), and the blocks are within the object.
+  // REQUIRES: is_valid() and suits()
   RangeRead(Worker& worker, wire::Tag tag, const wire::In<wire::GetRange>& get);
 
   void start() override;

@@ -72,6 +72,7 @@ void Receiver::land(PeerId link, const wire::Piece& piece, std::uint64_t checksu
   Granted& grant = inlet.granted.at(stripe_of(link), 0);
   Want* const want = grant.want;
   Landed landed{grant.block, grant.unit, grant.charge.since(), {}, checksum, Time::min()};
+  landed.slice_sum = piece.slice_sum;
   if (want != nullptr) --want->granted_count_;
   if (piece.is_missing()) {
     landed.missing = piece.holds;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 
+#include "base/ranges.h"
 #include "ownership/holder/shares.h"
 
 namespace plasmid {
@@ -20,8 +21,11 @@ constexpr std::size_t kPingedAtOnce = 8;
 constexpr Duration kBeforeFirstPings = std::chrono::milliseconds(10);
 
 bool can_serve(const Copy* copy, const wire::Grant& grant) {
-  return copy != nullptr && copy->has(grant.block) &&
-         copy->extent_of(grant.block).length == grant.length;
+  if (copy == nullptr || !copy->has(grant.block)) return false;
+  const std::uint64_t length = copy->extent_of(grant.block).length;
+  if (grant.slice.block_length == 0) return grant.slice.offset == 0 && grant.length == length;
+  return grant.slice.block_length == length && copy->has(copy->layout().root()) &&
+         std::uint64_t{grant.slice.offset} + grant.length <= length;
 }
 
 // One that is still arriving stays pinned whether it is served or not.
@@ -109,7 +113,7 @@ bool Sender::send_express(Outlet& outlet, const wire::Grant& grant) {
   if (refer(outlet.peer, grant, *copy)) {
     peers_.send_piece(outlet.peer, {.overtakes = overtakes, .holds = wire::Holds::kReferred}, 0);
   } else {
-    send(outlet, 0, *copy, {grant.length, leases_.age_for_peer(*copy, false), overtakes},
+    send(outlet, grant, *copy, {grant.length, leases_.age_for_peer(*copy, false), overtakes},
          copy->extent_of(grant.block).offset, express_);
   }
   return true;
@@ -125,17 +129,41 @@ bool Sender::refer(PeerId reader, const wire::Grant& grant, const Copy& copy) {
   return true;
 }
 
-Sender::Sent& Sender::send(Outlet& outlet, std::uint8_t stripe, Copy& copy, wire::Piece piece,
+// The object's list has no checksum for a slice, so the holder makes one, and then hashes the block
+// around it. If that is damaged, the sum is one that the reader will find wrong. A block from the
+// spill file has just been checked.
+std::uint64_t Sender::sum_of_slice(const wire::Grant& grant, const Copy& copy,
+                                   std::uint64_t offset) {
+  const Bytes block = copy.is_in_memory()
+                          ? copy.layout().extent(grant.block).of(store_.bytes(copy))
+                          : spill_buffers_.bytes_at({offset, grant.slice.block_length});
+  const std::uint64_t salt = slice_salt(copy.size, copy.checksum);
+  const auto hash_slice = [&] {
+    return checksum_of(block.subspan(grant.slice.offset, grant.length));
+  };
+  const std::pair which(copy.id, grant.block);
+  if (!copy.is_in_memory() || sound_block_ == which) return salt ^ hash_slice();
+  const std::uint64_t listed =
+      copy.layout().expected(store_.bytes(copy), copy.checksum, grant.block);
+  if (grant.length == block.size()) return salt ^ listed;
+  const std::uint64_t sum = salt ^ hash_slice();
+  if (checksum_of(block) != listed) return ~sum;
+  sound_block_ = which;
+  return sum;
+}
+
+Sender::Sent& Sender::send(Outlet& outlet, const wire::Grant& grant, Copy& copy, wire::Piece piece,
                            std::uint64_t offset, Window& window) {
+  if (grant.slice.block_length != 0) piece.slice_sum = sum_of_slice(grant, copy, offset);
   if (!outlet.in_flight) outlet.in_flight.emplace(peers_, detector_, outlet.peer);
   Sent& sent = *pool_.make(Pin(store_, copy), window, piece.length).release();
   outlet.unacknowledged.push_back(sent);
-  sent.stripe = stripe;
+  sent.stripe = grant.stripe;
   sent.place = shared_queue_.on_sent(piece.length);
   last_sent_ = context_.now;
   store_.note_progress(copy);
   copy.mark_sent();
-  peers_.send_piece(stripe_to(outlet.peer, stripe), piece, offset);
+  peers_.send_piece(stripe_to(outlet.peer, grant.stripe), piece, offset + grant.slice.offset);
   sent_bytes_ += piece.length;
   leases_.shares().count_sent(copy.id.owner, piece.length);
   return sent;
@@ -295,6 +323,7 @@ void Sender::flush() {
     for (const PeerId peer : released) turns_.join(*outlets_.at(peer));
     has_released = !released.empty();
   }
+  sound_block_ = {};
   // The queue may have been full for long, while the window was too.
   if (is_held_ && !was_held) next_pings_ = last_sent_ + kBeforeFirstPings;
   if (is_held_ && next_pings_ <= context_.now) ping_those_held();
@@ -383,7 +412,7 @@ Step Sender::send_next(Outlet& outlet) {
   outlet.pop_grant();
   const wire::Piece piece{grant.length,
                           leases_.age_for_peer(*copy, grant.swarm != wire::SwarmKey{})};
-  Sent& block = send(outlet, grant.stripe, *copy, piece, *bytes->offset, window_);
+  Sent& block = send(outlet, grant, *copy, piece, *bytes->offset, window_);
   block.buffer = std::move(bytes->hold);
   block.flight = outlet.queue_limit.on_sent(piece.length);
   return {Step::Kind::kMoved, cost * grant.length};

@@ -154,8 +154,10 @@ class Sender final : private Server {
   void share_out_grants(Outlet& asking);
   bool refer(PeerId reader, const wire::Grant& grant, const Copy& copy);
   bool send_express(Outlet& outlet, const wire::Grant& grant);
-  Sent& send(Outlet& outlet, std::uint8_t stripe, Copy& copy, wire::Piece piece,
+  // `offset` is that of the grant's block.
+  Sent& send(Outlet& outlet, const wire::Grant& grant, Copy& copy, wire::Piece piece,
              std::uint64_t offset, Window& window);
+  std::uint64_t sum_of_slice(const wire::Grant& grant, const Copy& copy, std::uint64_t offset);
   void note_delivery(Outlet& outlet, Sent& sent);
   void on_settled(Outlet& outlet);
   void disconnect_stripes(Outlet& outlet);
@@ -191,6 +193,7 @@ class Sender final : private Server {
   std::vector<PeerId> drained_;
   std::size_t grant_limit_ = wire::kMostGrants;  // No peer may have been told more.
   std::uint64_t sent_bytes_ = 0;
+  std::pair<ObjectId, std::uint32_t> sound_block_{};  // The last that was hashed in this round.
 };
 
 }  // namespace plasmid

@@ -80,6 +80,11 @@ std::shared_ptr<SpillBuffers::Batch> SpillBuffers::begin(const std::deque<wire::
       batch->items.emplace_back();
       continue;
     }
+    if (const Item* last = i > 0 ? &batch->items.back() : nullptr;
+        last != nullptr && last->included && &*last->copy == copy && last->block == block) {
+      batch->items.push_back(*last);  // Slices of one block share its read.
+      continue;
+    }
     const Layout layout = copy->layout();
     const Extent part = layout.extent(block);
     const std::uint64_t at = batch->slot + filled + kSumBytes;

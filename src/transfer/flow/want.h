@@ -33,6 +33,7 @@ struct Range {
   wire::SwarmKey swarm{};
   std::uint32_t unit = 0;
   bool must_follow = false;  // It is of no use if it lands before its want's last grant.
+  wire::Slicing slice{};
 };
 
 // The answer to a grant.
@@ -43,6 +44,7 @@ struct Landed {
   std::optional<wire::Holds> missing;  // Why the peer did not send the block.
   std::uint64_t checksum;              // Of the bytes that landed.
   Time vouched;                        // When the owner last said that the object was live.
+  std::uint64_t slice_sum = 0;         // As in the Piece.
 };
 
 class Want;
@@ -57,7 +59,8 @@ struct Granted : ListHook<Granted>, wire::Grant {
                     .referable = static_cast<std::uint8_t>(range.is_referable),
                     .yields = static_cast<std::uint8_t>(in == Lane::kRepairs),
                     .unit = range.unit,
-                    .swarm = range.swarm},
+                    .swarm = range.swarm,
+                    .slice = range.slice},
         want(&for_want),
         lane(in),
         place(range.place),

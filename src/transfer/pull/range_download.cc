@@ -1,49 +1,50 @@
 #include "transfer/pull/range_download.h"
 
+#include "base/ranges.h"
+
 namespace plasmid {
 namespace {
 
-constexpr std::size_t kBlocksAskedOfDisk = 16;
-
-Lane lane_of_range(std::uint64_t bytes) {
-  if (bytes <= kLargestLoneRead) return Lane::kLoneReads;
-  return bytes <= Layout::kLargestSmallObject ? Lane::kSmallReads : Lane::kLargeReads;
-}
+constexpr std::size_t kSlicesAskedOfDisk = 64;
 
 }  // namespace
 
-RangeDownload::RangeDownload(const Tools& tools, const Ref& ref, BlockRange blocks,
-                             std::function<void()> wake)
-    : Want(lane_of_range(blocks.bytes(Layout(ref.size)).length)),
+RangeDownload::RangeDownload(const Tools& tools, const Ref& ref, std::span<const Extent> ranges,
+                             Lane lane, std::function<void()> wake)
+    : Want(lane),
       tools_(tools),
       ref_(ref),
-      blocks_(blocks),
+      salt_(slice_salt(ref.size, ref.checksum)),
       wake_(std::move(wake)),
-      has_landed_(blocks.count()),
-      missing_(blocks.count()) {
-  take_sums(tools_.lists.find(ref.checksum));
-  room_has_list_ = sums_.empty();
-  want_the_missing();
+      ranges_(ranges.begin(), ranges.end()) {
+  RangePacker packer;
+  for (const Extent range : ranges) packer.place(range);
+  room_size_ = packer.size();
 }
 
-void RangeDownload::take_sums(Bytes list) {
-  if (list.size() != layout_.extent(layout_.root()).length) return;
-  sums_.resize(blocks_.count());
-  copy_bytes(list.subspan(blocks_.first * kSumBytes, blocks_.count() * kSumBytes),
-             std::as_writable_bytes(std::span(sums_)));
+void RangeDownload::fill(Pin room) {
+  RangePacker packer;
+  for (const Extent range : std::exchange(ranges_, {})) {
+    const std::uint64_t place = packer.place(range);
+    for (std::uint64_t at = range.offset; at < range.end(); at += slices_.back().length) {
+      const std::uint64_t offset = at % layout_.block_size();
+      const std::uint64_t length = std::min(layout_.block_size() - offset, range.end() - at);
+      slices_.push_back({place + at - range.offset,
+                         static_cast<std::uint32_t>(at / layout_.block_size()),
+                         static_cast<std::uint32_t>(offset), static_cast<std::uint32_t>(length)});
+    }
+  }
+  missing_ = slices_.size();
+  want_the_missing();
+  room_ = std::move(room);
+  take_from(std::exchange(holder_, kSelf));
 }
 
 void RangeDownload::want_the_missing() {
   wanted_.clear();
-  for (std::uint32_t block = blocks_.end; block-- > blocks_.first;) {
-    if (!has_landed_[block - blocks_.first]) wanted_.push_back(block);
+  for (auto index = static_cast<std::uint32_t>(slices_.size()); index-- > 0;) {
+    if (!slices_[index].has_landed) wanted_.push_back(index);
   }
-  if (sums_.empty()) wanted_.push_back(layout_.root());
-}
-
-void RangeDownload::fill(Pin room) {
-  room_ = std::move(room);
-  take_from(std::exchange(holder_, kSelf));
 }
 
 void RangeDownload::take_from(PeerId holder) {
@@ -56,14 +57,15 @@ void RangeDownload::take_from(PeerId holder) {
   tools_.transfer.receiver().queue(*this);
 }
 
-// The blocks are granted along with the list, so a short read takes one round trip.
 std::optional<Range> RangeDownload::choose() {
   if (wanted_.empty()) return std::nullopt;
-  const Extent place = blocks_.place_of(layout_, wanted_.back());
-  return Range{.object = ref_.id,
-               .block = wanted_.back(),
-               .place = {room_->storage().extent.offset + place.offset, place.length},
-               .must_follow = sums_.empty()};
+  const Slice& slice = slices_[wanted_.back()];
+  return Range{
+      .object = ref_.id,
+      .block = slice.block,
+      .place = {room_->storage().extent.offset + slice.place, slice.length},
+      .unit = wanted_.back(),
+      .slice = {slice.offset, static_cast<std::uint32_t>(layout_.extent(slice.block).length)}};
 }
 
 void RangeDownload::on_granted(const Range& /*range*/) { wanted_.pop_back(); }
@@ -72,36 +74,26 @@ void RangeDownload::on_granted(const Range& /*range*/) { wanted_.pop_back(); }
 void RangeDownload::on_piece(const Landed& piece) {
   if (piece.missing) return give_up_holder(*piece.missing, piece.granted_at);
   Transfer& transfer = tools_.transfer;
-  const bool can_be_checked = piece.block == layout_.root() || !sums_.empty();
-  if (can_be_checked && land(piece.block, piece.checksum)) {
+  if ((piece.checksum ^ salt_) == piece.slice_sum) {
     mismatches = 0;
-    transfer.receiver().note_sound_piece(peer(), layout_.extent(piece.block).length);
+    land(slices_[piece.unit]);
+    transfer.receiver().note_sound_piece(peer(), slices_[piece.unit].length);
     transfer.roster().shares().note_piece(ref_.id.owner, *room_, peer(), piece.vouched);
     if (is_complete()) wake_();
     return;
   }
-  if (can_be_checked) {
-    ++tools_.context.errors.bad_blocks;
-    note_mismatch(piece.granted_at, tools_.context.now);
-    transfer.peers().send(peer(), wire::Audit{ref_.id, piece.block});
-    if (is_faulty()) return give_up_holder(wire::Holds::kDamaged, piece.granted_at);
-  }
-  wanted_.push_back(piece.block);
+  ++tools_.context.errors.bad_blocks;
+  note_mismatch(piece.granted_at, tools_.context.now);
+  transfer.peers().send(peer(), wire::Audit{ref_.id, piece.block});
+  if (is_faulty()) return give_up_holder(wire::Holds::kDamaged, piece.granted_at);
+  wanted_.push_back(piece.unit);
   transfer.receiver().queue(*this);
 }
 
-bool RangeDownload::land(std::uint32_t block, std::uint64_t checksum) {
-  if (block == layout_.root()) {
-    if (checksum != ref_.checksum) return false;
-    const Bytes list = blocks_.place_of(layout_, block).of(tools_.store.bytes(*room_));
-    take_sums(tools_.lists.add(checksum, list));
-    return !sums_.empty();
-  }
-  if (checksum != sums_[block - blocks_.first]) return false;
-  has_landed_[block - blocks_.first] = true;
+void RangeDownload::land(Slice& slice) {
+  slice.has_landed = true;
   --missing_;
   tools_.store.note_progress(*room_);
-  return true;
 }
 
 void RangeDownload::give_up_holder(wire::Holds holds, Time asked) {
@@ -110,6 +102,7 @@ void RangeDownload::give_up_holder(wire::Holds holds, Time asked) {
   wake_();
 }
 
+// SpillBuffers has checked each block that it gives.
 RangeDownload::FromDisk RangeDownload::take_from_disk() {
   SpillBuffers& buffers = tools_.transfer.spill_buffers();
   if (!disk_) disk_.reset(new DiskReads{{buffers, wake_}});  // NOLINT(modernize-make-unique)
@@ -117,16 +110,19 @@ RangeDownload::FromDisk RangeDownload::take_from_disk() {
   while (!is_complete()) {
     const Copy* copy = tools_.store.find(ref_.id);
     if (copy == nullptr || copy->is_in_memory() || !copy->matches(ref_)) return FromDisk::kFailed;
-    for (; !wanted_.empty() && asked.size() < kBlocksAskedOfDisk; wanted_.pop_back()) {
-      asked.push_back({ref_.id, wanted_.back(), 0});
+    for (; !wanted_.empty() && asked.size() < kSlicesAskedOfDisk; wanted_.pop_back()) {
+      asked.push_back({.object = ref_.id,
+                       .block = slices_[wanted_.back()].block,
+                       .length = 0,
+                       .unit = wanted_.back()});
     }
     const std::optional<SpillBuffers::Block> read = reader.find(asked);
     if (!read) return FromDisk::kWaiting;
     if (!read->offset) return FromDisk::kFailed;
-    const std::uint32_t block = asked.front().block;
-    const MutableBytes place = blocks_.place_of(layout_, block).of(tools_.store.room_of(*room_));
-    copy_bytes(buffers.bytes_at({*read->offset, place.size()}), place);
-    if (!land(block, checksum_of(place))) return FromDisk::kFailed;
+    Slice& slice = slices_[asked.front().unit];
+    copy_bytes(buffers.bytes_at({*read->offset + slice.offset, slice.length}),
+               tools_.store.room_of(*room_).subspan(slice.place));
+    land(slice);
     reader.advance();
     asked.pop_front();
   }

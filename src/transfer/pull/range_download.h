@@ -1,6 +1,7 @@
-// Fills a room with some of a large object's blocks, from a holder or from this node's spill file.
-// Each block is checked in its place. The room is no copy of the object: no peer reads from it, and
-// the owner never hears of it. See journal/ranges.md.
+// Fills a room with ranges of an object, from a holder or from this node's spill file. Ranges are
+// cut at the ends of blocks into slices, and each slice is checked in its place. The room is no
+// copy of the object: no peer reads from it, and the owner never hears of it. See
+// journal/ranges.md.
 #pragma once
 
 #include <deque>
@@ -8,8 +9,6 @@
 #include <optional>
 #include <vector>
 
-#include "base/block_range.h"
-#include "transfer/pull/sum_lists.h"
 #include "transfer/transfer.h"
 
 namespace plasmid {
@@ -20,22 +19,21 @@ class RangeDownload final : private Want {
     Context& context;
     Store& store;
     Transfer& transfer;
-    SumLists& lists;
   };
   enum class FromDisk : std::uint8_t { kComplete, kWaiting, kFailed };
 
   // `wake` is called once it is complete, has had a setback, or can read more from the disk. It
-  // must not destroy the download. REQUIRES: `ref` outlasts it, and is of a large object.
-  RangeDownload(const Tools& tools, const Ref& ref, BlockRange blocks, std::function<void()> wake);
+  // must not destroy the download. REQUIRES: `ref` outlasts it, and the ranges lie within it.
+  RangeDownload(const Tools& tools, const Ref& ref, std::span<const Extent> ranges, Lane lane,
+                std::function<void()> wake);
   ~RangeDownload() { cancel(); }  // First, so that nothing lands in a room that was given back.
 
-  bool room_has_list() const { return room_has_list_; }
-  std::uint64_t room_size() const { return blocks_.room(layout_, room_has_list_); }
+  std::uint64_t room_size() const { return room_size_; }
   // Nothing moves before this call.
   void fill(Pin room);
   const Pin& room() const { return room_; }
 
-  // Starts, or turns to another holder, or with kSelf to none. Blocks that have landed are kept.
+  // Starts, or turns to another holder, or with kSelf to none. Slices that have landed are kept.
   void take_from(PeerId holder);
   // Takes what the disk has read of this node's spilled copy, and asks for more.
   FromDisk take_from_disk();
@@ -45,26 +43,33 @@ class RangeDownload final : private Want {
   WaitReason wait_reason() const;
 
  private:
+  struct Slice {
+    std::uint64_t place;  // In the room.
+    std::uint32_t block;
+    std::uint32_t offset;  // In the block.
+    std::uint32_t length;
+    bool has_landed = false;
+  };
+
   std::optional<Range> choose() override;
   void on_granted(const Range& range) override;
   void on_piece(const Landed& piece) override;
 
   void want_the_missing();
-  bool land(std::uint32_t block, std::uint64_t checksum);
-  void take_sums(Bytes list);
+  void land(Slice& slice);
   void give_up_holder(wire::Holds holds, Time asked);
 
   const Tools tools_;
   const Ref& ref_;
   const Layout layout_{ref_.size};
-  const BlockRange blocks_;
+  const std::uint64_t salt_;
   const std::function<void()> wake_;
-  bool room_has_list_ = true;
+  std::vector<Extent> ranges_;  // Until there is room, which bounds the number of slices.
+  std::uint64_t room_size_ = 0;
   Pin room_;
   PeerId holder_ = kSelf;
-  std::vector<std::uint64_t> sums_;  // Of `blocks_`, once the list has been checked.
-  std::vector<bool> has_landed_;
-  std::uint32_t missing_;
+  std::vector<Slice> slices_;
+  std::size_t missing_ = 1;
   std::vector<std::uint32_t> wanted_;  // Not yet asked for. The next is the last.
   std::optional<Download::Setback> setback_;
 

@@ -35,11 +35,11 @@ def test_a_range_has_the_objects_bytes_on_any_node(here, there, size):
         here.free(ref)
 
 
-def test_only_the_blocks_of_a_range_move_and_they_go_with_the_view(here, there):
+def test_only_the_bytes_of_a_range_move_and_they_go_with_the_view(here, there):
     data = random_bytes(40 * MIB)
     ref = here.put(data)
     view = there.get(ref, offset=20 * MIB, length=100)
-    assert received(there) <= BLOCK + 8 * KIB
+    assert received(there) == 100
     before = received(there)
     assert there.get(ref, offset=BLOCK, length=BLOCK) == data[BLOCK : 2 * BLOCK]
     assert received(there) - before == BLOCK
@@ -49,6 +49,41 @@ def test_only_the_blocks_of_a_range_move_and_they_go_with_the_view(here, there):
     assert view == data[20 * MIB :][:100]
     view.release()
     wait_until_empty(here, there)
+
+
+def test_many_ranges_of_many_objects_come_in_order_and_move_little_more(here, there):
+    dice = random.Random(1)
+    datas = [random_bytes(size) for size in (0, 3000, 200 * KIB, 5 * MIB, 30 * MIB)]
+    objects = dict(zip(here.put_many(datas), datas, strict=True))
+    ranges = [(ref, 0, None) for ref in list(objects)[:2]]
+    for ref in dice.choices(list(objects), [1, 2, 5, 50, 300], k=600):
+        offset = dice.randint(0, ref.size)
+        ranges.append((ref, offset, min(int(dice.expovariate(1 / 20_000)), ref.size - offset)))
+    ranges += ranges[:20]
+    wanted = [objects[ref][offset:][:length] for ref, offset, length in ranges]
+    assert here.get_ranges(ranges) == wanted
+    assert there.get_ranges(iter(ranges)) == wanted
+    assert received(there) <= 1.01 * sum(map(len, wanted))
+    assert there.get_ranges([]) == []
+
+
+def test_ranges_keep_their_alignment(here, there):
+    ref = here.put(bytes(MIB))
+    views = there.get_ranges([(ref, 3, 5), (ref, 1024, 7), (ref, 70_001, 1)])
+    assert [np.frombuffer(view, np.uint8).ctypes.data % 64 for view in views] == [3, 0, 70_001 % 64]
+
+
+def test_each_of_many_ranges_fails_by_itself(here, there):
+    freed, ref = here.put_many([bytes(MIB), b"0123456789"])
+    here.free(freed)
+    with pytest.raises(plasmid.ObjectFreed) as caught:
+        there.get_ranges([(freed, 1, 1), (ref, 8, 3), (ref, 2, 3)])
+    kinds = [type(result) for result in caught.value.results]
+    assert kinds == [plasmid.ObjectFreed, plasmid.InvalidArgument, memoryview]
+    assert caught.value.results[2] == b"234"
+    for bad in (ref, (ref, 1), (1, 2, 3), (ref, 1.5, 1), (ref, 2**64, 1)):
+        with pytest.raises(TypeError):
+            there.get_ranges([bad])
 
 
 def test_an_object_that_does_not_fit_is_read_in_ranges(here, there):
@@ -187,6 +222,7 @@ def test_asyncio_has_ranges_columns_and_locations(here, there):
 
     async def read(store: AsyncStore) -> None:
         assert await store.get(refs[0], offset=99_999, length=3) == data[99_999:100_002]
+        assert await store.get_ranges([(refs[0], 9, 2), (refs[0], 1, 1)]) == [data[9:11], data[1:2]]
         assert (await store.get_value(refs[1], columns=["n2"])).equals(table.select(["n2"]))
         assert await store.locations_many(refs) == [[here.node]] * 2
 

@@ -65,7 +65,7 @@ void Calls::on_request(NodeId node, OwnerId worker, const wire::Message& message
   } else if (const auto range = message.as<wire::GetRange>()) {
     Call& call = begin(Call::Kind::kGet, node, {worker, range->tag});
     call.is_of_range = true;
-    on_get(call, range->items);
+    on_get(call, std::span(&range->ref, 1));
   } else if (const auto stream = message.as<wire::Stream>()) {
     Call& call = begin(Call::Kind::kGet, node, {worker, stream->tag});
     call.is_stream = true;

@@ -132,7 +132,9 @@ void Wiretap::check_payload(const End& end, const Arrival& arrival) {
   catalog_.presence(object, end.node).last_block = run_.now();
   if (arrival.payload.empty() || books_of(end.socket ^ 1).is_closed) return;
   if (catalog_.presence(object, end.far_node).may_look_wrong) return;
-  const Bytes truth = object.content.block(arrival.grant.block);
+  Bytes truth = object.content.block(arrival.grant.block);
+  if (arrival.grant.slice.block_length != 0)
+    truth = truth.subspan(arrival.grant.slice.offset, arrival.grant.length);
   if (std::memcmp(arrival.payload.data(), truth.data(), truth.size()) == 0) return;
   run_.violate("1b sent bytes", "what n{} sent n{} as block {} of {} is not that, or has changed",
                end.far_node, end.node, arrival.grant.block, short_name(object.ref.id));

@@ -28,7 +28,7 @@ using Table = std::multimap<std::uint32_t, Sizes>;
 const Table kOfNodes{
     {1, {0, 0}},     // Ping
     {2, {8, 0}},     // Pong
-    {3, {40, 0}},    // Grant
+    {3, {48, 0}},    // Grant
     {4, {8, 0}},     // Ack
     {5, {40, 0}},    // Subscribe
     {6, {8, 0}},     // Unsubscribe
@@ -129,7 +129,7 @@ const Table kOfWorkers{
     {76, {40, 20}},    // Holders
     {77, {8, 40}},     // Stats
     {78, {8, 32}},     // Got
-    {80, {24, 72}},    // GetRange
+    {80, {96, 16}},    // GetRange
     {100, {16, 72}},   // Stream
     {101, {8, 0}},     // Next
     {104, {8, 0}},     // NextFailures
@@ -149,10 +149,10 @@ const Table kOfWorkers{
     {191, {24, 0}},    // Presence
     {192, {32, 0}},    // Undrained
     {193, {8, 8}},     // Owners
-    {240, {192, 0}},   // MakeJob
+    {240, {200, 0}},   // MakeJob
     {241, {16, 0}},    // EndJob
     {242, {8, 0}},     // ListJobs
-    {243, {8, 296}},   // JobList
+    {243, {8, 304}},   // JobList
     {244, {40, 0}},    // ListRefs
     {245, {864, 72}},  // RefList
     {246, {32, 0}},    // AskShare
@@ -179,7 +179,7 @@ const Table kOfDatasets{
 };
 
 const Table kOfJobs{
-    {300, {232, 0}},  // Describe
+    {300, {240, 0}},  // Describe
     {302, {32, 24}},  // TellFrees
     {303, {8, 0}},    // Recorded
     {305, {72, 0}},   // RollCall
@@ -206,9 +206,9 @@ const Table kOfCatalog{
     {404, {24, 0}},   // CatalogPing
     {405, {8, 1}},    // CatalogRefusal
     {430, {24, 0}},   // Ended
-    {431, {200, 0}},  // RecordJob
+    {431, {208, 0}},  // RecordJob
     {432, {8, 32}},   // WatchJobs
-    {433, {8, 200}},  // JobStates
+    {433, {8, 208}},  // JobStates
     {434, {0, 8}},    // RecordEnds
     {435, {8, 18}},   // Watchers
     {436, {0, 8}},    // JobsEnded
@@ -265,7 +265,7 @@ TEST(Messages, EachKindHasOneStructOfAPinnedSize) {
 
 TEST(Messages, ThePartsOfAFrameHavePinnedSizes) {
   EXPECT_EQ(sizeof(FrameHeader), 24);
-  EXPECT_EQ(sizeof(Piece), 16);
+  EXPECT_EQ(sizeof(Piece), 24);
   EXPECT_EQ(sizeof(Prefix), 8);
   EXPECT_EQ(kLeadSize, 128);
 }
