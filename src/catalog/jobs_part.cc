@@ -36,7 +36,8 @@ bool JobsPart::is_of_this_cluster(OwnerId share) {
     for (const auto& [life, row] : members.lives())
       first_numbers_.insert(wire::first_number_of(life));
   }
-  const std::uint64_t number = wire::number_of(share);
+  const std::uint64_t number =
+      wire::number_of(share) % wire::number_of(OwnerId{wire::kImageShareBit});
   const auto after = first_numbers_.upper_bound(number);
   return after != first_numbers_.begin() && number - *std::prev(after) < kMostNumbersOfLife;
 }

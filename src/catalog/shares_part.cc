@@ -114,9 +114,9 @@ bool SharesPart::on_request(const Call& call, const wire::Message& request) {
       [&](const wire::In<wire::CloseShares>& result) { return close(call, result); },
       [&](const wire::In<wire::FreeNumbers>& frees) {
         if (!wire::are_valid(frees.items)) return false;
-        free(frees.items);
+        const std::vector<OwnerId> foreign = free(frees.items);
         settle();
-        host_.reply(call, wire::SharesNoted{});
+        host_.reply(call, wire::ForeignShares{}, foreign);
         return true;
       },
   };
@@ -269,9 +269,11 @@ void SharesPart::save(std::span<const wire::ShareRun> runs) {
   }
 }
 
-void SharesPart::free(std::span<const wire::ShareRun> runs) {
+std::vector<OwnerId> SharesPart::free(std::span<const wire::ShareRun> runs) {
+  std::vector<OwnerId> foreign;
   for (auto [id, run] : runs) {
     Share* share = find_in(shares_, id);
+    if (share == nullptr && !host_.jobs().is_of_this_cluster(id)) foreign.push_back(id);
     if (share == nullptr) continue;
     changed_.insert(id);
     if (const std::uint64_t doubt = doubt_of(id, *share); doubt != 0 && run.contains(doubt))
@@ -282,6 +284,7 @@ void SharesPart::free(std::span<const wire::ShareRun> runs) {
       for (const SessionId follower : share->followers) news_[follower].push_back({id, added});
     }
   }
+  return foreign;
 }
 
 // A founder that is only silent may have saved more. So may one that has ended, if it has left a

@@ -78,7 +78,8 @@ class SharesPart final : public Part {
   void renew(const Call& call, const wire::Publish& publish, const Contents& contents);
   bool close(const Call& call, const wire::In<wire::CloseShares>& close);
   void save(std::span<const wire::ShareRun> runs);
-  void free(std::span<const wire::ShareRun> runs);
+  // Returns the shares that are not this cluster's.
+  std::vector<OwnerId> free(std::span<const wire::ShareRun> runs);
   void set_open(OwnerId id, Share& share, bool is_open);
   void set_steward(OwnerId id, Share& share, std::uint64_t steward);
   void leave_company(std::uint64_t company);

@@ -163,11 +163,13 @@ void SharesPart::tell_abandoned(const Call& call) {
       writers.push_back({incarnation, writer.term, writer.node});
     }
   }
-  std::vector<wire::Route> unkept;
+  std::vector<wire::UnkeptShare> unkept;
   for (const auto& [steward, ids] : by_steward_) {
     if (hears(steward)) continue;
-    for (const OwnerId id : ids | std::views::take(wire::kMostShareRuns - unkept.size()))
-      unkept.push_back({id, shares_.at(id).node, RefKind::kOfJob});
+    for (const OwnerId id : ids | std::views::take(wire::kMostShareRuns - unkept.size())) {
+      const Share& share = shares_.at(id);
+      unkept.push_back({{id, share.node, RefKind::kOfJob}, share.numbers.live()});
+    }
   }
   Buffer reply;
   wire::append(reply, wire::SilentWriters{}, writers);

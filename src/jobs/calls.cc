@@ -157,6 +157,8 @@ void FreeCall::on_answered() {
 void FreeCall::on_batch_done(const Failure& refusal) {
   if (stage_ == Stage::kAnnouncing) return finish({});
   if (refusal) return finish(refusal);
+  if (jobs_.frees().to_record().was_foreign(share_.owner))
+    return finish({ErrorCode::kInvalidArgument, Cause::kForeignObject, context_.settings.self});
   stage_ = Stage::kTelling;
   Share& share = cluster_.shares.learn(share_);
   if (jobs_.ledger().has_ended(share.job.id)) return finish({});

@@ -80,9 +80,9 @@ void Closer::on_abandoned(const catalog::Reply& reply) {
 }
 
 // No holder tells an heir of a share whose every copy has gone.
-void Closer::tell_heirs(std::span<const wire::Route> shares) {
-  std::map<Address, std::vector<wire::Route>> by_founder;
-  for (const wire::Route& share : shares) by_founder[share.node].push_back(share);
+void Closer::tell_heirs(std::span<const wire::UnkeptShare> shares) {
+  std::map<Address, std::vector<wire::UnkeptShare>> by_founder;
+  for (const wire::UnkeptShare& share : shares) by_founder[share.route.node].push_back(share);
   for (const auto& [founder, routes] : by_founder) {
     const PeerId heir = cluster_.shares.ranking_of(founder).front();
     for_each_part(routes, kMostInFrame,

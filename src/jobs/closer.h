@@ -32,7 +32,7 @@ class Closer final : private catalog::Follower {
   void on_catalog_connected() override;
   bool is_first() const;
   void on_abandoned(const catalog::Reply& reply);
-  void tell_heirs(std::span<const wire::Route> shares);
+  void tell_heirs(std::span<const wire::UnkeptShare> shares);
   void ask(PeerId node);
   void close();
   void look_later(bool has_found);

@@ -7,6 +7,7 @@
 
 #include "catalog/client.h"
 #include "jobs/permits.h"
+#include "jobs/uncounted.h"
 #include "ownership/holder/shares.h"
 #include "requests/worker.h"
 #include "wire/job_messages.h"
@@ -66,6 +67,7 @@ class Cluster {
   const Roster& roster = tools.transfer.roster();
   plasmid::Shares& shares = roster.shares();
   Permits permits{tools.heap};
+  Uncounted uncounted{tools.lacking};
 
  private:
   std::vector<PeerId> present_among(std::span<const Address> members) {

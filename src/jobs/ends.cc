@@ -49,6 +49,8 @@ void Jobs::end(Share& share) {
   reports_.forget(share.id);
   witness_log_.forget(share.id);
   publisher_.forget(share.id);
+  turns_.forget(share.id);
+  cluster_.uncounted.forget(share.id);
   const auto steward = stewards_.find(share.id);
   if (steward == stewards_.end()) return;
   resigning_.push_back(share.id);

@@ -16,12 +16,10 @@ std::optional<ObjectId> Jobs::reserve(const wire::JobInfo& job, std::uint8_t cop
   return std::nullopt;
 }
 
-// A mistyped name of a dataset must lead to no share.
+// The number shows the catalog that a share was this cluster's, once it has forgotten the share.
 OwnerId Jobs::take_share_id(JobId job, std::uint8_t copies) {
   const std::uint64_t of_images = wire::number_of(OwnerId{wire::kImageShareBit});
-  return wire::share_of(
-      job == wire::kDatasetJob ? of_images + random_.below(of_images) : ledger_.take_number(),
-      copies);
+  return wire::share_of(ledger_.take_number() + (job == wire::kDatasetJob ? of_images : 0), copies);
 }
 
 // Nobody hears of the share before the catalog has it, since an unknown share is one that is over.
@@ -42,9 +40,12 @@ Steward* Jobs::find_steward(OwnerId share) {
   return found == stewards_.end() ? nullptr : found->second.get();
 }
 
-void Jobs::on_inherit(std::span<const wire::Route> shares) {
-  for (const wire::Route& route : shares) {
-    if (Steward* steward = steward_for(cluster_.shares.learn(route))) steward->recount();
+void Jobs::on_inherit(std::span<const wire::UnkeptShare> shares) {
+  for (const auto& [route, objects] : shares) {
+    Steward* steward = steward_for(cluster_.shares.learn(route));
+    if (steward != nullptr) steward->recount();
+    if (steward != nullptr ? steward->is_partial() : turns_.is_waiting(route.owner))
+      cluster_.uncounted.set_objects(route.owner, objects);
   }
 }
 

@@ -60,10 +60,13 @@ class FreeWriter final : public BatchQueue {
   void add(OwnerId share, std::span<const NumberSet::Run> runs) {
     for (const NumberSet::Run& run : runs) next_[share].add(run);
   }
+  // For the waiters of the batch that is done.
+  bool was_foreign(OwnerId share) const { return foreign_.contains(share); }
 
  private:
   bool has_next() const override { return !next_.empty(); }
   void open_next() override {
+    foreign_.clear();
     for (const auto& [share, numbers] : std::exchange(next_, {})) {
       for (const NumberSet::Run& run : numbers.runs()) open_.push_back({share, run});
     }
@@ -73,7 +76,9 @@ class FreeWriter final : public BatchQueue {
     return cluster_.catalog.ask(M{}, std::span(open_).last(part()), catalog::Patience::kForever,
                                 std::move(then));
   }
-  void on_reply(const catalog::Reply& /*reply*/) override {
+  void on_reply(const catalog::Reply& reply) override {
+    if (const auto foreign = reply.as<wire::ForeignShares>())
+      foreign_.insert(foreign->items.begin(), foreign->items.end());
     open_.resize(open_.size() - part());
     if (open_.empty()) open_.shrink_to_fit();
   }
@@ -81,6 +86,7 @@ class FreeWriter final : public BatchQueue {
 
   std::map<OwnerId, NumberSet> next_;
   std::vector<wire::ShareRun> open_;
+  std::set<OwnerId> foreign_;
 };
 
 // Asks for all that is freed in some shares.

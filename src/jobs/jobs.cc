@@ -11,7 +11,6 @@ namespace plasmid::jobs {
 Jobs::Jobs(Core& core, WorkerTools& tools)
     : core_(core),
       cluster_(tools, core.catalog()),
-      random_(tools.context.settings.incarnation ^ hash_value(tools.context.settings.self)),
       ticks_(tools.context.settings.timeout),
       rounds_(round_length(tools.context.settings), kTicksPerTimeout) {
   tools.founder = &publisher_;
@@ -233,6 +232,7 @@ void Jobs::follow_view() {
   }
   notice_restarts();
   turns_.on_new_view();
+  cluster_.uncounted.forget_if([&](OwnerId id) { return cluster_.shares.steward_of(id) != kSelf; });
   publisher_.on_new_view();
   closer_.on_new_view();
   reports_.on_new_view();
@@ -241,6 +241,8 @@ void Jobs::follow_view() {
 // Nobody watches the holder of a sole copy, and one that restarts quickly is never down.
 void Jobs::notice_restarts() {
   const Map<PeerId, Life> before = std::exchange(lives_, {});
+  if (!std::ranges::all_of(before, [this](auto& last) { return cluster_.is_present(last.second); }))
+    cluster_.uncounted.on_member_gone();
   for (const PeerId node : cluster_.present()) {
     const Life life = lives_[node] = cluster_.life_of(node);
     const auto last = before.find(node);
@@ -302,8 +304,11 @@ void Jobs::tick() {
     const auto window = steward.tick();
     if (!window) return;
     const bool must_pass_again = window->first > 0 && steward.must_pass_again();
+    const auto seen = window->first > 0 ? steward.seen() : Uncounted::Seen{};
     resign(share.id);
-    appoint(share, false, *window).must_pass_again() = must_pass_again;
+    Steward& next = appoint(share, false, *window);
+    next.must_pass_again() = must_pass_again;
+    next.follow(seen);
   });
   turns_.tick();
   for (auto next = calls_.begin(); next != calls_.end();) (next++)->second->tick();
@@ -396,6 +401,7 @@ void Jobs::review_some_shares() {
 void Jobs::forget(OwnerId id) {
   resign(id);
   turns_.forget(id);
+  cluster_.uncounted.forget(id);
   if (const Share* share = cluster_.shares.find(id)) ledger_.remove(*share);
   reports_.forget(id);
   cluster_.store.forget_job_of(id);

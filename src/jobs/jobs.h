@@ -87,7 +87,7 @@ class Jobs {
   void on_holdings(PeerId from, const wire::In<wire::Holdings>& report);
   void on_ended(PeerId from, const wire::Ended& ended);
   void on_description(PeerId from, const wire::Describe& said);
-  void on_inherit(std::span<const wire::Route> shares);
+  void on_inherit(std::span<const wire::UnkeptShare> shares);
   void tell_of(const Share& share, PeerId node);
   Steward* steward_for(Share& share);
   Steward& appoint(Share& share, bool is_founder, wire::NumberRange window = {});
@@ -125,7 +125,6 @@ class Jobs {
   std::deque<std::pair<Time, OwnerId>> ending_;
   std::vector<OwnerId> unreviewed_;  // In this round.
   Time guarded_at_ = kNever;         // The last flush, if some holders were guarded then.
-  Random random_;
   Time checked_lapse_ = Time::min();
   std::uint64_t view_version_ = 0;
   Map<PeerId, Life> lives_;  // Of the members that were present in that view.

@@ -102,11 +102,18 @@ void Steward::note_found(std::span<const wire::Holding> holdings) {
   found_.add(NumberSet::of(numbers));
 }
 
+Uncounted::Seen Steward::seen() const {
+  const wire::Lacking lacking = directory_.lacking();
+  const std::uint64_t unsaved = lacking.lost - unrecorded_lost_ + lacking.short_of_copies;
+  return {earlier_.saved + objects() - unsaved, earlier_.lost + lacking.lost};
+}
+
 void Steward::report() {
   const wire::Lacking lacking = directory_.lacking();
   const wire::ShareCounts counts{directory_.objects(), directory_.bytes(),
                                  lacking.lost - unrecorded_lost_, lacking.short_of_copies};
   if (!knows_all() || (reported_ == counts && found_.empty())) return;
+  if (!reported_ && !is_partial()) cluster_.uncounted.forget(share_.id);
   reported_ = counts;
   cluster_.tools.jobs->publisher().report(share_, counts, std::exchange(found_, {}));
 }
@@ -265,6 +272,7 @@ void Steward::give_back_frees() {
 }
 
 bool Steward::pass_on(const wire::Message& message) {
+  if (message.kind == wire::Lacking::kKind && is_partial()) return true;
   Worker& worker = *cluster_.tools.workers.at(share_.id);
   if (const auto freed = message.as<wire::Freed>())
     open_frees_.erase({cluster_.peers.id_of(freed->route.node), freed->tag});
@@ -365,8 +373,9 @@ std::optional<wire::NumberRange> Steward::tick() {
   if (unsaved > 0 && stuck_for_ < kTicksPerTimeout) return std::nullopt;
   must_pass_again_ = must_pass_again_ || unsaved > 0;
   is_passing_ = false;
-  if (beyond_ == UINT64_MAX) return std::nullopt;
-  return window_from(beyond_);
+  if (beyond_ != UINT64_MAX) return window_from(beyond_);
+  if (!share_.has_ended) cluster_.uncounted.set_seen(share_.id, seen());
+  return std::nullopt;
 }
 
 bool Steward::is_spent_after_round() {

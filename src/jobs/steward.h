@@ -32,6 +32,11 @@ class Steward : public Agenda<Steward>::Entry {
   Commits& commits() { return wake().commits_; }
   std::size_t objects() const { return directory_.objects(); }
   bool knows_all() const { return is_founder_ || roll_.is_complete(); }
+  // It has the records of one window only.
+  bool is_partial() const { return !window_.is_all(); }
+  // In this window, and in the earlier ones of this pass.
+  Uncounted::Seen seen() const;
+  void follow(const Uncounted::Seen& earlier) { earlier_ = earlier; }
 
   void on_holdings(PeerId from, const wire::In<wire::Holdings>& report);
   // Of a notice, the holders are told only if its caller's Free has not come in a few ticks. That
@@ -117,6 +122,7 @@ class Steward : public Agenda<Steward>::Entry {
   bool is_passing_ = !window_.is_all();
   bool must_pass_again_ = false;
   std::uint64_t beyond_ = UINT64_MAX;  // The lowest number after the window.
+  Uncounted::Seen earlier_{};
   std::size_t unsaved_ = 0;
   Ticks stuck_for_ = 0;
 };

@@ -42,8 +42,11 @@ void Turns::hurry(OwnerId share) {
 }
 
 void Turns::rest(OwnerId share, Steward& steward, bool is_due) {
-  Waiting& waiting = waiting_[share] = {false, steward.is_mended(), steward.directory().lacking()};
-  cluster_.tools.lacking += waiting.lacking;
+  Waiting& waiting = waiting_[share] = {false, steward.is_mended()};
+  if (steward.knows_all() && !steward.is_partial() && !steward.share().has_ended) {
+    cluster_.uncounted.set_objects(share, steward.objects());
+    cluster_.uncounted.set_seen(share, steward.seen());
+  }
   has_unmended_ = has_unmended_ || !waiting.is_mended;
   if (is_due) make_due(share, waiting);
   resign_(share);
@@ -52,10 +55,6 @@ void Turns::rest(OwnerId share, Steward& steward, bool is_due) {
 void Turns::on_use(OwnerId share) {
   if (const auto turn = turns_.find(share); turn != turns_.end())
     turn->second.used = cluster_.context.now;
-}
-
-void Turns::forget(OwnerId share) {
-  if (const auto left = waiting_.extract(share)) cluster_.tools.lacking -= left.mapped().lacking;
 }
 
 void Turns::make_due(OwnerId share, Waiting& waiting) {

@@ -31,7 +31,8 @@ class Turns {
   // A list cannot wait for that, so the longest turn ends early.
   void hurry(OwnerId share);
   void on_use(OwnerId share);
-  void forget(OwnerId share);
+  void forget(OwnerId share) { waiting_.erase(share); }
+  bool is_waiting(OwnerId share) const { return waiting_.contains(share); }
 
   void on_new_view();
   void tick();
@@ -46,7 +47,6 @@ class Turns {
   struct Waiting {
     bool is_due = false;
     bool is_mended = false;
-    wire::Lacking lacking{};  // At the end of its last turn. The node's counts include it.
   };
 
   bool has_room() const;

@@ -83,6 +83,8 @@ std::string_view explain(Cause cause) {
              "the same catalog";
     case Cause::kNoMember:
       return "the node there has not been admitted by the catalog, or has lost its name to another";
+    case Cause::kForeignObject:
+      return "no member that this cluster remembers has made it; free it in its own cluster";
     case Cause::kNotJoined:
       return "it has not joined its cluster yet; check that the catalog in its --join runs";
     case Cause::kUnlisted:
@@ -99,6 +101,7 @@ std::string_view pattern(const Failure& failure) {
   if (failure.is_of_catalog()) return "object {0} needs the catalog at {1}: {2}";
   if (failure.cause == Cause::kTooFewNodes) return "object {0} could not be copied from {1}: {2}";
   if (failure.cause == Cause::kNotJoined) return "object {0} cannot be looked for from {1}: {2}";
+  if (failure.cause == Cause::kForeignObject) return "object {0} cannot be freed from {1}: {2}";
   if (failure.cause == Cause::kUnlisted)
     return "the holders of object {0} are unknown without {1}; {2}";
   switch (failure.code) {

@@ -43,6 +43,7 @@ enum class Cause : std::uint8_t {
   kNotCatalog,    // A member, which passes on the catalogs that it knows.
   kAlone,         // A node without --join.
   kNoMember,      // The node that was dialed has not joined, or has lost its name.
+  kForeignObject,
 };
 
 // Why something did not work for one object, small enough to send for each of thousands. The

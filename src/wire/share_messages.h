@@ -39,10 +39,16 @@ struct SharesNoted {
   static constexpr std::uint32_t kKind = 450;
 };
 
-// Frees, saved or not. Answered by SharesNoted.
+// Frees, saved or not. Answered by ForeignShares.
 struct FreeNumbers {
   static constexpr std::uint32_t kKind = 451;
   using Item = ShareRun;
+};
+
+// Items: the shares of the request that no member of this cluster has made. The rest is recorded.
+struct ForeignShares {
+  static constexpr std::uint32_t kKind = 476;
+  using Item = OwnerId;
 };
 
 struct StampedShare {
@@ -176,10 +182,15 @@ struct SilentWriters {
   using Item = Writer;
 };
 
+struct UnkeptShare {
+  Route route;
+  std::uint64_t objects = 0;  // Saved and not freed.
+};
+
 // Items: some of the shares whose counts are from a silent steward.
 struct Unkept {
   static constexpr std::uint32_t kKind = 463;
-  using Item = Route;
+  using Item = UnkeptShare;
 };
 
 // The result of a roll call. Items: the SilentWriters, a Company of those that answered, and the
@@ -261,7 +272,7 @@ struct Witnessed {
 // Items: shares whose counts the catalog needs from their steward.
 struct Inherit {
   static constexpr std::uint32_t kKind = 474;
-  using Item = Route;
+  using Item = UnkeptShare;
 };
 
 }  // namespace plasmid::wire

@@ -24,6 +24,35 @@ def test_a_free_that_races_its_jobs_end_waits_for_no_timeout(start_cluster, back
         freeing.result(PATIENCE_SECONDS)
 
 
+@pytest.mark.parametrize("nodes", [1, 2])
+def test_a_free_of_another_clusters_ref_raises(start_cluster, scratch, nodes):
+    here, elsewhere = start_cluster(nodes).connect(), start_cluster(nodes).connect()
+    (scratch / "reads").write_bytes(b"ACGT")
+    own, other = (store.put(b"ACGT", job=store.job("sample")) for store in (here, elsewhere))
+    name = datasets.put(elsewhere, scratch / "reads")
+    with pytest.raises(plasmid.InvalidArgument, match="its own cluster"):
+        here.free([own, other])
+    with pytest.raises(plasmid.InvalidArgument, match="its own cluster"):
+        datasets.free(here, name)
+    with pytest.raises(plasmid.ObjectFreed):
+        here.get(own)
+    assert bytes(elsewhere.get(other)) == b"ACGT"
+
+
+def test_a_second_free_succeeds_after_the_catalog_has_forgotten_the_share(start_cluster, scratch):
+    cluster = start_cluster(2, timeout=TIMEOUT)
+    maker, other = cluster.connect(0), cluster.connect(1)
+    (scratch / "reads").write_bytes(b"ACGT")
+    ref, name = maker.put(b"ACGT", detached=True), datasets.put(maker, scratch / "reads")
+    cluster.nodes[0].process.terminate()
+    assert cluster.nodes[0].process.wait(PATIENCE_SECONDS) == 0
+    for _ in range(2):
+        other.free(ref)
+        datasets.free(other, name)
+    with pytest.raises(plasmid.ObjectFreed):
+        other.get(ref)
+
+
 def test_any_number_of_short_jobs_can_follow_each_other(start_cluster):
     store = start_cluster(2, heap="8MiB", full_timeout=3).connect(0)
 

@@ -69,6 +69,32 @@ def test_repairs_finish_though_jobs_have_filled_all_heaps_but_two(start_cluster,
 
 
 @measures_memory
+@pytest.mark.parametrize("objects", [3, 600], ids=["small shares", "large shares"])
+def test_full_heaps_count_every_object_that_lacks_a_copy(start_cluster, objects):
+    cluster = start_cluster(5, store="32MiB", heap="12MiB", timeout=2, full_timeout=0.5)
+    stores = [cluster.connect(index) for index in range(5)]
+    refs = put_into_new_jobs(stores[0], stores, objects)
+    for node in cluster.nodes[3:]:
+        node.kill()
+    del stores[3:]
+
+    def counts() -> tuple[int, int]:
+        stats = [store.stats() for store in stores]
+        lacking = sum(each["objects_short_of_copies"] + each["objects_lost"] for each in stats)
+        return lacking, sum(each["objects"] for each in stats)
+
+    def are_all_counted() -> bool:
+        lacking, _ = counts()
+        held = [sum(store.contains(ref) for store in stores) for ref in refs]
+        return sum(count < 2 for count in held) <= lacking <= len(refs)
+
+    wait_until(are_all_counted, "all that lack a copy are counted")
+    for job in stores[0].jobs():
+        stores[0].end_job(job)
+    wait_until(lambda: counts() == (0, 0), "nothing is counted")
+
+
+@measures_memory
 def test_an_idle_share_takes_little_heap_however_many_members_there_are(start_cluster):
     cluster = start_cluster(24, store="4MiB", heap="32MiB", timeout=60)
     store = cluster.connect(0)

@@ -215,7 +215,9 @@ void DatasetChecks::judge_failure(const Call& call, ErrorCode code) {
         (is_away(run_.scenario.catalog()) && count_sound_nodes(call) < run_.scenario.nodes) ||
         outages_.longest_break(own, call.start) >= run_.scenario.timeout / 2;
   } else if (call.kind == Call::Kind::kFree) {
-    has_cause = is_away(run_.scenario.catalog());
+    // A put that got no number has only the name that the workload made up.
+    const bool is_made_up = wire::named_by(dataset.key).seems_mistyped() && !dataset.is_named;
+    has_cause = code == ErrorCode::kInvalidArgument ? is_made_up : is_away(run_.scenario.catalog());
   }
   if (has_cause) return;
   run_.violate(call.kind == Call::Kind::kOpenPath ? "10c path opens" : "10d no false error",

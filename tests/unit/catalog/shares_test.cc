@@ -71,7 +71,7 @@ class CatalogShares : public testing::Test {
   }
 
   void free(OwnerId share, const NumberSet& numbers) {
-    ask_for<wire::SharesNoted>(kOther, encoded(wire::FreeNumbers{}, share_runs(share, numbers)));
+    ask_for<wire::ForeignShares>(kOther, encoded(wire::FreeNumbers{}, share_runs(share, numbers)));
   }
 
   void close(const Lives& answered, std::optional<std::uint64_t> term = {},

@@ -159,7 +159,7 @@ TEST_F(Heirs, NoEmptyListOfHoldersIsGivenWhileAMemberIsUncounted) {
 
 // Its last copy may have gone, and then no holder reports to this node.
 TEST_F(Heirs, CallTheRollForAShareThatOnlyACloserNames) {
-  hear(1, encoded(wire::Inherit{}, {share_}));
+  hear(1, encoded(wire::Inherit{}, {wire::UnkeptShare{share_}}));
   pass(kAskAfter);
   EXPECT_THAT(take<wire::RollCall>(sent_to(2)), SizeIs(1));
 }

@@ -114,6 +114,8 @@ TEST_F(MissedFree, ThousandsOnAFullHeapAllHoldAndTakeLittle) {
 }
 
 TEST_F(MissedFree, RecordsThatFillAHeapFailNoFreeThatAllHearInTime) {
+  for (std::uint32_t number = 0; number < 3; ++number)
+    ASSERT_EQ(cluster_.put(2, key_of(2, number)), kSuccess);
   reading_ = {400 * kKiB, 0};
   ASSERT_EQ(primaries_after(2000), 0);
   EXPECT_EQ(cluster_.finish(0, free(0, key_of(2, 0)), Cluster::kBeat), kSuccess);

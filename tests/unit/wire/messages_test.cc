@@ -227,7 +227,7 @@ const Table kOfCatalog{
     {460, {0, 8}},    // Recount
     {461, {8, 0}},    // AskAbandoned
     {462, {0, 40}},   // SilentWriters
-    {463, {0, 32}},   // Unkept
+    {463, {0, 40}},   // Unkept
     {464, {8, 1}},    // CloseShares
     {465, {0, 8}},    // AskWriters
     {466, {0, 8}},    // AskHeard
@@ -238,8 +238,9 @@ const Table kOfCatalog{
     {471, {0, 0}},    // AskJobTotals
     {472, {8, 40}},   // AskWitnessed
     {473, {32, 32}},  // Witnessed
-    {474, {0, 32}},   // Inherit
+    {474, {0, 40}},   // Inherit
     {475, {0, 80}},   // Usages
+    {476, {0, 8}},    // ForeignShares
     {410, {48, 1}},   // Life
     {411, {280, 8}},  // Join
     {412, {16, 0}},   // Verdict
