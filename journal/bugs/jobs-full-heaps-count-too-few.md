@@ -13,6 +13,8 @@ and whatever a resting share had lost to the second crash. With hundreds of shar
 **Fix.** A node cannot know the state of an object that it has not counted, so it no longer takes that for sound. The catalog gives the heir each share's number of objects, and `Uncounted` has all of them as short of copies
 until a steward has seen their copies, and again once any member has gone. In the same run the count is now 8,765 for 7,939 missing copies. An heir with ample heap counts at once, and is unchanged.
 
+The new test then found the opposite fault, with any heap: `objects_lost` stayed up after `end_job`. An heir of a share with no copy left had met nobody who could name its job, and so heard of no end. The catalog now tells it.
+
 **Considered.** Counting a dead steward's shares as short in the catalog's totals too. Every drain would then raise a brief false alarm, so `jobs()` still lags.
 
 **Test.** `test_full_heaps_count_every_object_that_lacks_a_copy`.

@@ -331,8 +331,15 @@ void SharesPart::forget(OwnerId id) {
   changed_.erase(id);
 }
 
+// An heir that has met no holder of a share does not know its job, and so hears of no end.
 void SharesPart::on_job_ended(JobId job) {
-  while (const auto* ids = find_in(by_job_, job)) forget(*ids->begin());
+  while (const auto* ids = find_in(by_job_, job)) {
+    const OwnerId id = *ids->begin();
+    if (const Share& share = shares_.at(id); share.steward != share.founder) {
+      for (const SessionId follower : share.followers) news_[follower].push_back({id});
+    }
+    forget(id);
+  }
   usages_.erase(job);
   settle();
 }

@@ -42,7 +42,8 @@ void Turns::hurry(OwnerId share) {
 }
 
 void Turns::rest(OwnerId share, Steward& steward, bool is_due) {
-  Waiting& waiting = waiting_[share] = {false, steward.is_mended()};
+  // Only in a turn does it hear that lost objects have been freed, or that their job has ended.
+  Waiting& waiting = waiting_[share] = {false, steward.is_mended() && steward.seen().lost == 0};
   if (steward.knows_all() && !steward.is_partial() && !steward.share().has_ended) {
     cluster_.uncounted.set_objects(share, steward.objects());
     cluster_.uncounted.set_seen(share, steward.seen());
