@@ -7,6 +7,7 @@ Every fault is recorded with four times: it may have begun, had begun, may have 
 import contextlib
 import itertools
 import os
+import re
 import secrets
 import select
 import signal
@@ -226,7 +227,8 @@ class Host:
             f"{FULL_TIMEOUT * s['timeout']}s",
         ]
         options += ["--secret-file", scratch / "secret", "--drain-time", f"{GRACE * s['timeout']}s"]
-        options += ["--join", node_name(0 if s["join"] and self.number else s["hosts"])]
+        contacts = [0] if s["join"] and self.number else self.cluster.catalog_numbers
+        options += ["--join", ",".join(map(node_name, contacts))]
         options += ["--encrypt" if s["encrypt"] else "--no-encrypt"]
         options += ["--spill-dir", scratch / "spill"] * s["spill"]
         options += ["--rack", f"rack{self.number % s['racks']}"] if s["racks"] else []
@@ -291,34 +293,37 @@ class Host:
 
 
 class Catalog:
-    """Has the host after the last node's, and a small disk of its own."""
+    """Has a host after the last node's, and a small disk of its own."""
 
-    def __init__(self, cluster):
-        self.cluster, self.number = cluster, cluster.settings["hosts"]
+    def __init__(self, cluster, number):
+        self.cluster, self.number = cluster, number
         self.lock = threading.Lock()  # Held by a fault that ends or freezes it.
-        self.disk, self.log = cluster.scratch / "disk", cluster.record / "catalog.log"
+        self.disk = cluster.scratch / f"disk{number}"
+        self.log = cluster.record / f"catalog-{number}.log"
         self.directory, self.process = self.disk / "catalog", None
         self.disk.mkdir()
+        self.prepare()
+
+    def prepare(self):
         run("mount", "-t", "tmpfs", "-o", "size=64m", "tmpfs", self.disk)
-        self.init(self.directory)
 
-    def init(self, directory):
-        subprocess.run([*self.command(directory), "--init"], check=True, capture_output=True)
+    def init(self, directory=None):
+        command = inside(self.number, *self.command(directory), "--init")
+        subprocess.run(command, check=True, capture_output=True)
 
-    @staticmethod
-    def command(directory) -> list:
-        return [binary(), "catalog", "--dir", directory]
+    def command(self, directory) -> list:
+        return [binary(), "catalog", "--dir", directory or self.directory]
 
     def start(self, directory=None):
         s = self.cluster.settings
-        command = [*self.command(directory or self.directory), "--listen", node_name(self.number)]
+        command = [*self.command(directory), "--listen", node_name(self.number)]
         command += ["--secret-file", self.cluster.scratch / "secret"]
         command += ["--retire-after", f"{s['retire_after'] * s['timeout']}s"]
         command += [] if s["encrypt"] else ["--no-encrypt"]
         with self.log.open("ab") as log:
             facts = {"kind": "catalog", "who": "the catalog"}
             process = Process(self.cluster.events, facts, inside(self.number, *command), stderr=log)
-        while not subprocess.check_output(inside(self.number, "ss", "-Hlt")):
+        while not subprocess.check_output(inside(self.number, "ss", "-Hlt", "sport = 7000")):
             if process.popen.poll() is not None:
                 raise RuntimeError(f"the catalog did not start: see {self.log}")
             time.sleep(0.005)
@@ -327,6 +332,54 @@ class Catalog:
 
     def kill(self):
         self.process.kill()
+
+
+class Site(Catalog):
+    """A catalog beside a member of etcd, whose default times are scaled as T is from its own."""
+
+    def prepare(self):
+        self.start_etcd()
+
+    def command(self, _directory) -> list:
+        urls = ",".join(f"http://{address(number)}:2379" for number in self.cluster.catalog_numbers)
+        timeout = self.cluster.settings["timeout"]
+        return [binary(), "catalog", "--etcd", urls, "--timeout", f"{timeout}s"]
+
+    def start_etcd(self):
+        beat = round(10 * self.cluster.settings["timeout"])
+        members = (f"{n}=http://{address(n)}:2380" for n in self.cluster.catalog_numbers)
+        peer, client = (f"http://{address(self.number)}:{port}" for port in (2380, 2379))
+        command = ["etcd", f"--name={self.number}", f"--data-dir={self.directory}"]
+        command += [f"--listen-peer-urls={peer}", f"--initial-advertise-peer-urls={peer}"]
+        command += [f"--listen-client-urls={client}", f"--advertise-client-urls={client}"]
+        command += [f"--initial-cluster={','.join(members)}", "--pre-vote"]
+        command += [f"--heartbeat-interval={beat}", f"--election-timeout={10 * beat}"]
+        with self.log.with_suffix(".etcd.log").open("ab") as log:
+            command, facts = inside(self.number, *command), {"kind": "etcd"}
+            self.etcd = Process(
+                self.cluster.events, facts, command, stderr=log, env={"PATH": os.environ["PATH"]}
+            )
+
+    def await_etcd(self):
+        """Until this member has caught up with a majority."""
+        ask = inside(self.number, "etcdctl", f"--endpoints={address(self.number)}:2379", "get", "x")
+        while subprocess.run(ask, capture_output=True, env={"PATH": os.environ["PATH"]}).returncode:
+            time.sleep(0.05)
+
+    def init(self, directory=None):
+        self.await_etcd()
+        super().init(directory)
+
+    def leads(self) -> bool:
+        return re.findall(r"event=(leading|deposed|ready)", self.log.read_text())[-1:] == ["leading"]
+
+    def kill_both(self):
+        self.kill()
+        self.etcd.kill()
+
+    def start_both(self):
+        self.start_etcd()
+        self.start()
 
 
 class Cluster:
@@ -341,8 +394,12 @@ class Cluster:
         (self.scratch / "board").touch()
         self.secret = secrets.token_hex(16)
         self.write_secrets([self.secret])
-        self.network = Network(settings["hosts"] + 1, settings["mbit"])
-        self.catalog = Catalog(self)
+        first, kind = settings["hosts"], Site if settings["sites"] else Catalog
+        self.catalog_numbers = range(first, first + (settings["sites"] or 1))
+        self.network = Network(self.catalog_numbers.stop, settings["mbit"])
+        self.catalogs = [kind(self, number) for number in self.catalog_numbers]
+        self.catalog = self.catalogs[0]
+        self.catalog.init()
         self.hosts = [Host(self, number) for number in range(settings["hosts"])]
 
     def write_secrets(self, lines):

@@ -43,11 +43,10 @@ class Driver:
     def watch_machine(self):
         """Records the links' counters, and how long each node has waited for a core."""
         self.events.write(kind="links", t=[now()] * 4, bytes=self.cluster.network.traffic())
-        if (
-            catalog := self.cluster.catalog.process
-        ).popen.poll() is not None and not catalog.ending:
-            catalog.end("unasked", now)
-            os._exit(1)
+        for catalog in [catalog.process for catalog in self.cluster.catalogs]:
+            if catalog.popen.poll() is not None and not catalog.ending:
+                catalog.end("unasked", now)
+                os._exit(1)
         for host in self.hosts:
             if (node := host.node) is None:
                 continue
@@ -183,7 +182,8 @@ class Driver:
 
     def main(self):
         self.change_master()
-        self.cluster.catalog.start()
+        for catalog in self.cluster.catalogs:
+            catalog.start()
         self.on_founders("start")
         # Before any worker calls, since time without samples of the links counts as idle.
         self.watch_machine()
@@ -214,8 +214,8 @@ class Driver:
         for host in self.hosts:
             host.caller.store.close()
             host.node.end("stop", host.node.popen.terminate)
-        catalog = self.cluster.catalog.process
-        catalog.end("stop", catalog.popen.terminate)
+        for catalog in self.cluster.catalogs:
+            catalog.process.end("stop", catalog.process.popen.terminate)
         files = [
             str(path)
             for root in ("/dev/shm", self.cluster.scratch / "spill")

@@ -221,27 +221,24 @@ class Faults:
     # The network.
 
     def _cut(self, pairs, seconds, **facts):
+        self._during(seconds, *self._cutting(pairs), **self._cut_of(pairs), **facts)
+
+    def _cutting(self, pairs) -> tuple:
+        """Two functions: one cuts these paths, and the other mends them."""
         elements = [f"{address(a)} . {address(b)}" for a, b in pairs]
         change = self.cluster.network.change
-        self._during(
-            seconds,
-            lambda: change("cut", elements, 1),
-            lambda: change("cut", elements, -1),
-            **self._cut_of(pairs),
-            **facts,
-        )
+        return lambda: change("cut", elements, 1), lambda: change("cut", elements, -1)
 
     def _cut_of(self, pairs) -> dict:
         """Paths to the catalog are recorded apart, since they excuse less than those to a node."""
-        catalog = self.cluster.catalog.number
         return {
             "kind": "cut",
-            "pairs": [pair for pair in pairs if catalog not in pair],
-            "from_catalog": sorted({min(pair) for pair in pairs if catalog in pair}),
+            "pairs": [pair for pair in pairs if max(pair) in self.numbers],
+            "from_catalog": sorted({min(pair) for pair in pairs if max(pair) not in self.numbers}),
         }
 
     def _others(self, group) -> list:
-        return [n for n in [*self.numbers, self.cluster.catalog.number] if n not in group]
+        return [n for n in [*self.numbers, *self.cluster.catalog_numbers] if n not in group]
 
     def _pairs(self, rng, group, others=None) -> list:
         """The paths between two groups: both ways, or half of the time one way only."""

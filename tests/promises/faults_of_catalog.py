@@ -1,11 +1,12 @@
 """The catalog is killed, paused or cut off, its disk fills, or it comes back with the wrong
-directory.
+directory. With etcd, its machines are lost.
 """
 
 import contextlib
 import shutil
 import time
 
+from calls import now
 from faults_of_members import FaultsOfMembers
 
 
@@ -29,7 +30,7 @@ class FaultsOfCatalog(FaultsOfMembers):
     def cut_catalog(self, rng):
         """From one host, half of them or all. The hosts still reach each other."""
         count = rng.choice([1, len(self.numbers) // 2, len(self.numbers)])
-        pairs = self._pairs(rng, [self.cluster.catalog.number], rng.sample(self.numbers, count))
+        pairs = self._pairs(rng, self.cluster.catalog_numbers, rng.sample(self.numbers, count))
         self._cut(pairs, self._length(rng))
 
     def reset_catalog(self, rng):
@@ -77,3 +78,50 @@ class FaultsOfCatalog(FaultsOfMembers):
         self._during(self._length(rng), swap, restore, kind="catalog_down")
         shutil.rmtree(wrong)
         catalog.lock.release()
+
+    # With etcd.
+
+    def lose_site(self, rng):
+        """One machine, mostly that of the leading catalog."""
+        sites = self.cluster.catalogs
+        leaders = [site for site in sites if site.leads()]
+        self._lose(rng, [rng.choice(leaders if leaders and rng.random() < 0.7 else sites)])
+
+    def lose_majority(self, rng):
+        self._lose(rng, rng.sample(self.cluster.catalogs, rng.choice([2, 2, 3])))
+
+    def _lose(self, rng, sites):
+        """The fault lasts until etcd has all its members again."""
+        if not self.cluster.catalog.lock.acquire(blocking=False):
+            return
+        ways = [self._way_to_lose(rng, site) for site in sites]
+        times = [now()]
+        for begin, _ in ways:
+            begin()
+        time.sleep(self._length(rng))
+        for _, end in ways:
+            end()
+        for site in self.cluster.catalogs:
+            site.await_etcd()
+        kind, who = "site_lost" if len(sites) == 1 else "no_majority", [s.number for s in sites]
+        self.events.write(kind=kind, who=f"{who}", t=[*times * 2, now(), now()])
+        time.sleep(self.T / 2)
+        self.cluster.catalog.lock.release()
+
+    def _way_to_lose(self, rng, site) -> tuple:
+        """Its processes die, are frozen or are cut off, or it loses power."""
+        cut, mend = self._cutting(self._pairs(rng, [site.number]))
+        others = self._others([site.number])
+        darken, light = self._cutting([[site.number, other] for other in others])
+        return rng.choice(
+            [
+                (site.kill_both, site.start_both),
+                (site.kill, site.start),
+                (
+                    lambda: (site.process.freeze(), site.etcd.freeze()),
+                    lambda: (site.process.thaw(), site.etcd.thaw()),
+                ),
+                (cut, mend),
+                (lambda: (darken(), site.kill_both()), lambda: (light(), site.start_both())),
+            ]
+        )

@@ -205,11 +205,13 @@ class History:
             for e in self.events["cut"]
             if any(host in (None, other) for other in e.from_catalog or [])
         ]
-        kinds = ["catalog_down", "freeze_catalog"] + ["full_disk"] * (edges == MAYBE)
+        kinds = ["catalog_down", "freeze_catalog"] + ["full_disk", "no_majority"] * (edges == MAYBE)
         return merged(cuts + [span for kind in kinds for span in self.spans(kind, edges)])
 
     def catalog_trouble(self, host=None) -> list:
-        return merged(self.catalog_silence(host) + self.spans("resets", MAYBE, len(self.hosts)))
+        """Also what may delay its news, but excuses no error."""
+        resets = self.spans("resets", MAYBE, len(self.hosts))
+        return merged(self.catalog_silence(host) + resets + self.spans("site_lost", MAYBE))
 
     def catalog_seems_dead(self, call) -> bool:
         """A catalog that restarts within half a timeout excuses nothing."""
@@ -451,6 +453,8 @@ class History:
             "catalog_down",
             "freeze_catalog",
             "full_disk",
+            "site_lost",
+            "no_majority",
         ):
             for e in self.events[kind]:
                 times = e.t[2:] if e.how else e.t

@@ -20,6 +20,7 @@ DEFAULTS = {
     "flips": 0,  # Bits flipped each second, in the whole cluster.
     "spared": 0,  # So many hosts, from the first, are never killed or drained.
     "join": False,  # The other nodes are given the first one's address, and not the catalog's.
+    "sites": 0,  # Machines with a member of etcd and a catalog each. With 0, a catalog on SQLite.
     "retire_after": 150,  # In timeouts.
     "latecomers": 0,  # So many hosts, from the last, first start during the first storm.
     "stayers": 0.1,  # The chance that a node's workers stay after its SIGTERM.
@@ -278,6 +279,26 @@ PROFILES = {
         "encrypt": True,
         "retire_after": 2,
         "fault_gap": 0.7,
+        "brief_visits": True,
+    },
+    # No node fails, and the loss of one of the catalog's three machines excuses no error.
+    "etcd": {
+        "traffic": [*AMONG_JOBS, "push", *DATASETS],
+        "faults": {"lose_site": 6, "lose_majority": 1, "cut_catalog": 1},
+        "workers": 1,
+        "encrypt": True,
+        "sites": 3,
+        "timeout": 4.0,
+        "fault_gap": 0.3,
+    },
+    "etcd_outages": {
+        "traffic": [*ONLY_JOBS, "put_datasets", "open_datasets", "list_datasets"],
+        "faults": {"lose_site": 10, "lose_majority": 2, **CRASHES, **CUTS, "lose_power": 3},
+        "workers": 1,
+        "encrypt": True,
+        "sites": 3,
+        "timeout": 4.0,
+        "retire_after": 2,
         "brief_visits": True,
     },
 }
