@@ -26,4 +26,4 @@ It judged the others from the authors' lists, after comparing the names of all t
 | Simulator: lists | A lost object must be listed or reported | Stricter, but for counts and accepted doubts |
 | Simulator: a put without the catalog | May fail if some node was also unsound | **Looser** than "puts into open shares go on". On real nodes, none failed while three of six went |
 | Simulator: a node that has not joined | Its errors are excused | Accepted: a new state, which the manual describes |
-| The promise check | [Its own table](promises-of-3.0.md#the-rules-that-changed) | Written by this tester, so it needs another reader |
+| The promise check | [Its own table](promises-of-3.0.md#the-rules-that-changed) | Written by this tester. [Another reader](second-reading-3.0.md) found seven rules looser, and tightened them |

@@ -119,6 +119,7 @@ class Caller:
             result["out"] = [ref if isinstance(ref, str) else None for ref in refs]
             if "job" in options:
                 result["keys"] = [None if isinstance(ref, str) else hash(ref) for ref in refs]
+                result["homes"] = [None if isinstance(r, str) else host_of(r.home) for r in refs]
         return [(uid, ref) for uid, ref in zip(ids, refs, strict=False) if not isinstance(ref, str)]
 
     def get(self, items, op="get", function=None, **options) -> list:
@@ -132,7 +133,7 @@ class Caller:
             function = one if op == "get" else many
         with self.call(op, [uid for uid, _ in items], **options) as result:
             polls = []
-            if op == "get_many":
+            if op == "get_many" and "crcs" not in options:  # A range is never contained.
                 self.gathers[id(result)] = (now(), refs, polls)
             try:
                 views = self.each(function, result)

@@ -371,7 +371,9 @@ class Site(Catalog):
         super().init(directory)
 
     def leads(self) -> bool:
-        return re.findall(r"event=(leading|deposed|ready)", self.log.read_text())[-1:] == ["leading"]
+        return re.findall(r"event=(leading|deposed|ready)", self.log.read_text())[-1:] == [
+            "leading"
+        ]
 
     def kill_both(self):
         self.kill()

@@ -35,12 +35,15 @@ class Faults:
             self.settings["timeout"],
             random.Random(f"{self.settings['profile']} {self.settings['seed']}"),
         )
-        self.numbers = range(self.settings["hosts"])
+        self.numbers, self.only_rack = range(self.settings["hosts"]), None
         self.reloading, self.choking = threading.Lock(), threading.Lock()
 
     def _storm(self, seconds):
         """Starts faults at random for so long, and returns once all have ended."""
         weights, end = self.settings["faults"], now() + seconds
+        self.only_rack = None
+        if self.settings["one_rack"]:
+            self.only_rack = self._rack(self.rng)
         while (
             weights
             and (gap := self.rng.expovariate(1 / (self.settings["fault_gap"] * self.T)))
@@ -60,7 +63,7 @@ class Faults:
         )
 
     def _victim(self, rng) -> int:
-        return rng.choice(self.numbers[self.settings["spared"] :])
+        return rng.choice(self.only_rack or self.numbers[self.settings["spared"] :])
 
     def _during(self, seconds, begin, end, **facts):
         times = [now()]
@@ -248,7 +251,7 @@ class Faults:
 
     def _rack(self, rng) -> list:
         racks = self.settings["racks"] or 3
-        return list(self.numbers[rng.randrange(racks) :: racks])
+        return self.only_rack or list(self.numbers[rng.randrange(racks) :: racks])
 
     def cut_host(self, rng):
         self._cut(self._pairs(rng, [self._victim(rng)]), self._length(rng))

@@ -17,7 +17,7 @@ from history_of_jobs import FOREVER, Job, find_jobs, write_off
 MAYBE, SURELY = (0, 3), (1, 2)
 MAKES = ("put", "put_many", "create", "scatter")
 BULKY = ("made", "times", "checked", "listed", "polls", "keys", "labels", "counts")
-BULKY += ("losses", "kept")
+BULKY += ("losses", "kept", "homes", "crcs")
 READS = ("get", "get_many", "stream", "adopt")
 
 
@@ -63,6 +63,7 @@ class Thing:
     free_began: float = FOREVER
     free_returned: float = FOREVER
     frees: list = field(default_factory=list)
+    named: int | None = None  # The home that its put asked for.
     seen_gone: float = FOREVER  # When a whole list that lacked it first returned.
     written_off: bool = False  # Somebody has accepted a list that lacked it.
     touched: list = field(
@@ -117,7 +118,7 @@ class History:
             self.flips[flip.obj].append(flip)
         for name in ("spans", "cut", "down", "silence", "trouble", "stalls", "busy"):
             setattr(self, name, functools.cache(getattr(self, name)))
-        for name in ("hindrances", "catalog_silence", "catalog_trouble"):
+        for name in ("hindrances", "unheard", "catalog_silence", "catalog_trouble"):
             setattr(self, name, functools.cache(getattr(self, name)))
         full = [
             s.t[0]
@@ -199,14 +200,18 @@ class History:
         return merged(cuts + others + self.spans("reload", MAYBE))
 
     def catalog_silence(self, host=None, edges=MAYBE) -> list:
-        """When the catalog did not answer this node, or some node."""
+        """When the catalog did not answer this node, or some node. The loss of one of etcd's
+        machines counts only where it adds to a cut.
+        """
         cuts = [
             (e.t[edges[0]], e.t[edges[1]])
             for e in self.events["cut"]
             if any(host in (None, other) for other in e.from_catalog or [])
         ]
         kinds = ["catalog_down", "freeze_catalog"] + ["full_disk", "no_majority"] * (edges == MAYBE)
-        return merged(cuts + [span for kind in kinds for span in self.spans(kind, edges)])
+        lost = [span for span in self.spans("site_lost", edges) if touching(merged(cuts), *span)]
+        others = [span for kind in kinds for span in self.spans(kind, edges)]
+        return merged(cuts + others + lost * (edges == MAYBE))
 
     def catalog_trouble(self, host=None) -> list:
         """Also what may delay its news, but excuses no error."""
@@ -227,6 +232,20 @@ class History:
         silence = self.silence(call.host if a is None else a, b, who)
         is_down = bool(touching(self.down(b, MAYBE), call.start, call.end))
         return is_down or self._fills_half_a_timeout(silence, call)
+
+    def taken_for_down(self, a, start, end) -> set:
+        """The living nodes that `a` may have found down. Its own pause is no silence of theirs."""
+        window = Record(start=start, end=end)
+        return {
+            b
+            for b in self.hosts
+            if b != a and self._fills_half_a_timeout(self.unheard(a, b), window)
+        }
+
+    def unheard(self, a, b) -> list:
+        paths = [[a, b], [b, a]]
+        cuts = [e for e in self.events["cut"] if not e.dark and any(p in e.pairs for p in paths)]
+        return merged([(e.t[0], e.t[3]) for e in cuts] + self.spans("freeze_node", MAYBE, b))
 
     def _fills_half_a_timeout(self, silence, call) -> bool:
         ends = [min(end, call.end) for _, end in touching(silence, call.start, call.end)]
@@ -379,12 +398,14 @@ class History:
         job = self.jobs[call.job] if call.job or call.detached else None
         if call.job:
             call.copies = job.made.copies
-        for uid, made, key in itertools.zip_longest(call.objs, call.made, call.keys or []):
+        columns = call.objs, call.made, call.keys or [], call.homes or []
+        for uid, made, key, home in itertools.zip_longest(*columns):
             worker = None if job else call.who
             thing = self.things[uid] = Thing(uid, call, *made, call.copies or 1, worker, (uid,))
             if job:  # Its end is a free of all its objects.
                 thing.job, thing.key, thing.free_began = job, key, job.end_began
                 job.things.append(thing)
+            thing.named, thing.home = thing.home, thing.home if home is None else home
 
     def _follow_things(self):
         for call in self.calls:

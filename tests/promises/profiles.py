@@ -19,6 +19,7 @@ DEFAULTS = {
     "most_copies": 3,  # Of an object.
     "flips": 0,  # Bits flipped each second, in the whole cluster.
     "spared": 0,  # So many hosts, from the first, are never killed or drained.
+    "one_rack": False,  # All of a storm's faults are in one rack, so two copies lose nothing.
     "join": False,  # The other nodes are given the first one's address, and not the catalog's.
     "sites": 0,  # Machines with a member of etcd and a catalog each. With 0, a catalog on SQLite.
     "retire_after": 150,  # In timeouts.
@@ -44,7 +45,7 @@ DATASETS = ["put_datasets", "open_datasets", "open_datasets", "open_path", "list
 JOBS = ["run_job", "produce_in_job", "keep_in_job", "list_jobs", "watch_members"]
 ONLY_JOBS = [*JOBS, "read_only", "read_only", "read_async", "hold", "audit", "tidy"]
 AMONG_JOBS = [*ONLY_JOBS, "produce", "keep"]
-RANGES = ["produce_slab", "read_range", "read_range", "locate_many", "produce", "keep", "tidy"]
+RANGES = ["produce_slab", "read_range", "read_ranges", "locate_many", "produce", "keep", "tidy"]
 
 CRASHES = {"kill_node": 3, "freeze_node": 3, "kill_worker": 2, "freeze_worker": 3, "drain": 2}
 CUTS = {"cut_host": 3, "cut_pair": 4, "cut_some": 2, "split": 1}
@@ -228,6 +229,25 @@ PROFILES = {
         "racks": 3,
         "spared": 1,
         "fault_gap": 4.0,
+        "brief_visits": True,
+    },
+    "defaults": {
+        "traffic": [*ONLY_JOBS, "scatter_arguments"],
+        "faults": {
+            "lose_rack": 2,
+            "kill_rack": 1,
+            "terminate_rack": 1,
+            "lose_power": 2,
+            "freeze_node": 2,
+            "cut_host": 2,
+            "resets": 1,
+        },
+        "hosts": 7,
+        "workers": 1,
+        "racks": 3,
+        "one_rack": True,
+        "encrypt": True,
+        "fault_gap": 1.0,
         "brief_visits": True,
     },
     # No node ends undrained, so nothing excuses a loss.

@@ -68,6 +68,7 @@ PROMISES = {
     "end_in_time": "11g",
     "put_after_end": "11g",
     "refs_complete": "11i",
+    "home_named": "6a",
     "list_order": "V2",
     "list_says_lost": "V3",
     "list_loss_cause": "V3, V4",

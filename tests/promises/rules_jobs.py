@@ -35,7 +35,8 @@ class JobRules(Verdict):
             # The end of a creator has a timeout to get around. A call to end a job has told all.
             told = end.end + self.T * (not hasattr(end, "op"))
             trouble = h.trouble(end.host, call.host) + h.catalog_trouble(call.host)
-            if not touching(trouble, end.start - self.T, told) and told < call.start:
+            heard = not touching(trouble, end.start - self.T, told)
+            if told < call.start and (heard or self.has_spread(call, end, [call.host])):
                 text = f"{call.op} saved into {job.label}, which had ended"
                 self.expect("put_after_end", None not in call.out, text, call)
 

@@ -26,13 +26,14 @@ class ListRules(Verdict):
         elif self.listing_failed(call):
             return
         unknown, in_doubt = set(call.keys), 0
+        suspects = set().union(*self.suspects(call)) if call.error else set()
         self.expect("refs_complete", len(unknown) == len(call.keys), "a ref came twice", call)
         for thing in job.things:
             if thing.key is None:
                 put = thing.put
                 in_doubt += put.start <= call.end and self.may_have_left_objects(put, call)
                 continue
-            self.listed(call, thing, thing.key in unknown)
+            self.listed(call, thing, thing.key in unknown, suspects)
             unknown.discard(thing.key)
         text = f"{job.label} lists {len(unknown)} objects that no put gave, of {in_doubt} in doubt"
         if self.settled(call):
@@ -40,17 +41,14 @@ class ListRules(Verdict):
                 "failed_put_leaves_nothing", len(unknown) <= in_doubt, text, call, tag="job"
             )
 
-    def listed(self, call, thing, listed):
+    def listed(self, call, thing, listed, suspects):
         """A whole list has all that was saved before the call and not freed before its end, even
         if every copy is gone. The `results` of an error have at least what surely remains.
         """
         if thing.put.end < call.start and thing.free_began > call.end:
-            needed = not call.error or (
-                self.settled(call) and self.why_not_lost(call, thing, call.host)
-            )
             self.expect(
                 "refs_complete",
-                listed or not needed,
+                listed or (call.error and not self.surely_remains(call, thing, suspects)),
                 lambda: f"{thing.job.label} does not list {self.describe(thing)}",
                 call,
                 tag="results" if call.error else "",
@@ -61,6 +59,12 @@ class ListRules(Verdict):
             self.expect("list_order", not listed, text, call)
         elif not (listed or call.error) and thing.put.end < call.start and not thing.written_off:
             thing.seen_gone = min(thing.seen_gone, call.end)
+
+    def surely_remains(self, call, thing, suspects) -> bool:
+        """Whoever accepts the error frees the rest, so this holds in a storm too."""
+        if self.sure_holders(call, thing) - suspects or self.outlasts_its_storms(thing):
+            return True
+        return self.settled(call) and bool(self.why_not_lost(call, thing, call.host))
 
     def lost_list(self, call, job):
         self.expect("list_says_lost", call.lost, "ObjectLost had nothing in its .lost", call)
@@ -81,11 +85,12 @@ class ListRules(Verdict):
             return True
         stops = [life for host in h.hosts for life in h.stops(host, since - self.T, call.end)]
         failed = Counter(self.storm_at(life.t[2]) for life in stops if self.may_cost(life))
-        failed[self.storm_at(call.end)] += sum(
-            bool(touching(h.hindrances(host), call.start - 3 * self.T, call.end))
-            for host in h.hosts
-        )
+        failed[self.storm_at(call.end)] += max(map(len, self.suspects(call)))
         return max(failed.values()) >= copies
+
+    def suspects(self, call) -> list:
+        """For each node, the living ones that it may still have as down."""
+        return [self.h.taken_for_down(a, call.start - 3 * self.T, call.end) for a in self.h.hosts]
 
     def may_cost(self, life) -> bool:
         """A node that has drained costs nothing, if it could tell the catalog. SIGINT after a drain

@@ -12,7 +12,9 @@ class MakingRules(Verdict):
         h, since = self.h, call.start - 0.8 * self.T
         if not (call.job or call.detached):
             return False
-        return bool(touching(h.hindrances(call.host), since - self.T, call.end)) or not any(
+        if any(call.host in h.taken_for_down(a, since - self.T, call.end) for a in h.hosts):
+            return True
+        return not any(
             other.job == call.job
             and (other.copies or 1) == (call.copies or 1)
             and since < other.end < call.start
@@ -25,7 +27,9 @@ class MakingRules(Verdict):
         for uid, error in zip(call.objs, call.out, strict=False):
             thing = self.things[uid]
             homes.setdefault(thing.home, set()).add(error)
-            if error == "NodeUnreachable":
+            if error is None and call.op == "scatter":
+                self.placed(call, thing)
+            elif error == "NodeUnreachable":
                 cause = (
                     self.own_node_failed(call)
                     or h.seems_dead(call, thing.home)
@@ -66,6 +70,18 @@ class MakingRules(Verdict):
         elif (call.copies or 1) > 1 and call.end - call.start > self.T and call.end < h.roomy_until:
             self.copies_in_time(call, homes)
 
+    def placed(self, call, thing):
+        """Only a job's scatter passes a node over, and only one that is in trouble or drains."""
+        h, since = self.h, call.start - 2 * self.T
+        holds = thing.home == thing.named or (
+            touching(h.trouble(call.host, thing.named), since, call.end)
+            or touching(h.hindrances(thing.named), since, call.end)
+            or h.draining(thing.named, since, call.end)
+        )
+        text = f"{thing.id} is on node {thing.home}, though node {thing.named} was named and sound"
+        window = (call.start - self.T / 2, call.end)
+        self.expect("home_named", holds, text, call, stall=self.T / 40, window=window)
+
     def copies_in_time(self, call, homes):
         """Promise 6a: each silent node can cost one timeout, and the loss of a home one more."""
         h, sources = self.h, {call.host, *homes}
@@ -73,7 +89,7 @@ class MakingRules(Verdict):
             max(len(touching(h.trouble(a, b), call.start, call.end)) for a in sources)
             for b in h.hosts
         )
-        if call.job or call.detached:
+        if self.may_open_a_share(call):
             silent += len(touching(h.catalog_silence(call.host), call.start, call.end))
         idle = h.idle(call.host, h.hosts, call.start, call.end) - h.paused(call)
         text = (

@@ -27,6 +27,7 @@ class ReadingRules(Verdict):
                     # read that opts out of the check may also see earlier damage on its own node.
                     since = 0 if call.verify is False else call.start
                     crc = thing.crc if call.offset is None else call.crc
+                    crc = call.crcs[place] if call.crcs else crc
                     excused = out != crc and h.damaged(
                         thing, call.host, since, call.checked or call.end
                     )
@@ -56,8 +57,7 @@ class ReadingRules(Verdict):
         h, founder = self.h, thing.put.host
         if not (thing.job and thing.free_began <= call.end):
             return False
-        has_no_catalog = touching(h.catalog_silence(call.host), call.start, call.end)
-        return bool(has_no_catalog) and (
+        return h.catalog_seems_dead(call) and (
             bool(h.stops(founder, thing.put.start, call.end)) or h.seems_dead(call, founder)
         )
 

@@ -108,7 +108,41 @@ def long_dead_member(s, bad):
     refs(s, error="NodeUnreachable")
 
 
+def blink_before_a_loss(s, bad):
+    job(s)
+    s.event("cut", 28, 28.2 if bad else 29.2, pairs=[[1, 3]])
+    lost(s)
+
+
+def sound_copy_in_a_storm(s, bad):
+    job(s)
+    die(s, 3, 28, 29)
+    refs(s, *[77] * (not bad), error="ObjectLost", lost=1)
+
+
+def lost_machine_of_etcd(s, bad):
+    s.event("site_lost" if bad else "no_majority", 19, 30)
+    refused(s, "jobs")
+
+
+def catalog_returns_for_a_moment(s, bad):
+    away(s, 19, 21)
+    away(s, 21.1, 30)
+    refused(s, "ls", 2.5 if bad else 1.9)
+
+
+def put_long_after_a_missed_end(s, bad):
+    s.event("cut", 19, 23, pairs=[], from_catalog=[2])
+    end(s)
+    put(s, 31 if bad else 24, None)
+
+
 CATALOG_CASES = [
+    ("list_loss_cause", blink_before_a_loss),
+    ("refs_complete", sound_copy_in_a_storm),
+    ("job_call_cause", lost_machine_of_etcd),
+    ("end_in_time", catalog_returns_for_a_moment),
+    ("put_after_end", put_long_after_a_missed_end),
     ("job_call_cause", short_outage),
     ("job_call_cause", cut_from_another_node),
     ("job_call_cause", long_dead_member),

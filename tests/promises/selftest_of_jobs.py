@@ -139,7 +139,24 @@ def members(s, when, *hosts):
     s.call("nodes", 2, when, when + 0.01, objs=[], members=list(hosts))
 
 
+def passed_over(s, bad):
+    job(s)
+    s.freeze(3 if bad else 1, 9, 11)
+    s.put["homes"] = [2]
+
+
+def rack_of_two(s, bad):
+    s.settings.update(racks=3, one_rack=bad)
+    job(s, copies=2)
+    s.put["made"] = [[1000, 7, 3]]
+    die(s, 3, 19, 40)
+    s.nodes[0].update(t=[0, 0, 19, 19], how="kill")
+    s.call("get", 2, 20, 20.1, "ObjectLost")
+
+
 JOB_CASES = [
+    ("home_named", passed_over),
+    ("lost_cause", rack_of_two),
     ("owner_died_cause", outlives_its_node),
     ("lost_cause", node_stops_during_the_get),
     ("lost_cause", exit_at_the_deadline),

@@ -1,5 +1,7 @@
 """Traffic that makes, fills, lists and ends jobs, and that asks who the members are."""
 
+import itertools
+
 from board import parsed, unpickled
 from profiles import host_of
 from traffic_at_limits import TrafficAtLimits
@@ -48,6 +50,19 @@ class TrafficOfJobs(TrafficAtLimits):
             op = self.rng.choice(["put_many", "scatter"])
             self.board.announce("archive", self.make(op, sizes, 1e9, job=job))
         self.pause(1.5)
+
+    def scatter_arguments(self):
+        """The main job in small: scatters with two copies, and gathers. Half are read only at the
+        end, so that no cached copy hides a loss.
+        """
+        for label, job in unpickled(itertools.chain(*self.board.all("lasting_job"))):
+            if label == "lasting2":
+                sizes = [int(100 * 200 ** self.rng.random() ** 3) for _ in range(100)]
+                kind, life = self.rng.choice([("archive", 1e9), ("arguments", 4 * self.T)])
+                self.board.announce(kind, self.make("scatter", sizes, life, job=job))
+        if items := parsed(itertools.chain(*self.board.all("arguments")[-10:])):
+            self.me.get(self.rng.sample(items, len(items) // 5), "get_many")
+        self.pause(0.7)
 
     def read_only(self):
         """As read(), but makes no object of this worker's own."""

@@ -51,6 +51,23 @@ class TrafficOfRanges(TrafficOfJobs):
             del views
         self.pause(0.2)
 
+    def read_ranges(self):
+        """Many at once, which may overlap, of a few objects."""
+        items, ranges, crcs = [], [], []
+        for _ in range(3):
+            for uid, ref in parsed(self.board.pick("slab", self.rng, 40)):
+                whole = memoryview(self.slab(uid, ref.size))
+                for start in self.rng.choices(range(ref.size), k=self.rng.randint(1, 12)):
+                    wanted = whole[start : start + int(150_000 ** self.rng.random())]
+                    items.append((uid, ref))
+                    ranges.append((ref, start, len(wanted)))
+                    crcs.append(zlib.crc32(wanted))
+        if items:
+            self.me.get(
+                items, "get_many", lambda: self.store.get_ranges(ranges), offset=0, crcs=crcs
+            )
+        self.pause(0.3)
+
     def locate_many(self):
         items = self.pick_small() + parsed(self.board.pick("slab", self.rng, 40))
         for _ in range(10):

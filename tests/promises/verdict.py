@@ -181,16 +181,11 @@ class Verdict:
         if call.end - call.start > self.T / 2:
             self.catalog_in_time(call)
             onset = self.last_onset(call, call.end, self.h.hosts)
-            self.in_time("end_in_time", call, call.end, self.back(call, onset), "a member")
+            self.in_time("end_in_time", call, call.end, onset, "a member")
 
     def catalog_in_time(self, call):
         failure = self.h.failure(call, [self.h.catalog_silence(call.host, SURELY)])
         self.in_time("catalog_in_time", call, call.end, failure, "the catalog")
-
-    def back(self, call, onset) -> float:
-        """The later of that time and the catalog's last going or coming during the call."""
-        spans = touching(self.h.catalog_silence(call.host), call.start, call.end)
-        return max([onset, *(edge for span in spans for edge in span if edge < call.end)])
 
     def blames_the_catalog(self, call) -> bool:
         """Did it raise NodeUnreachable while the catalog was away?"""
@@ -210,7 +205,7 @@ class Verdict:
         ):
             self.usual_error(call, call.error, "job_call_cause")
         elif call.end - call.start > self.T / 2:
-            onset = self.back(call, self.last_onset(call, call.end, h.hosts))
+            onset = self.last_onset(call, call.end, h.hosts)
             self.in_time("end_in_time", call, call.end, onset, "a member")
         return bool(call.error)
 
@@ -381,11 +376,16 @@ class Verdict:
         if thing.job and 0 < orderly == kills.total() + damaged:
             return "though each node that left at its deadline had status 0"
         losses = max(kills.values()) + damaged
+        if self.outlasts_its_storms(thing):
+            return "though only one rack had failed"
         return (
             f"though only {losses} nodes had failed with no time for a repair between them"
             if losses < thing.copies
             else ""
         )
+
+    def outlasts_its_storms(self, thing) -> bool:
+        return self.h.settings.get("one_rack") and thing.copies > 1
 
     def has_only_drained(self, call, host, reader) -> bool:
         h = self.h
