@@ -18,6 +18,7 @@
 #include "plasmid/address.h"
 #include "plasmid/error.h"
 #include "plasmid/job.h"
+#include "plasmid/keys.h"
 #include "plasmid/listing.h"
 #include "plasmid/ref.h"
 
@@ -69,6 +70,10 @@ struct PutOptions {
   bool detached = false;
   // The object belongs to this job instead of this Client, and has at least the job's copies.
   std::optional<Job> job{};
+  // Its name in that job, or one for each object of the call. If the key exists, the same bytes
+  // give its ref and make up its copies, and other bytes give kKeyExists.
+  std::optional<std::string> key{};
+  std::vector<std::string> keys{};
 };
 
 struct JobOptions {
@@ -390,7 +395,7 @@ class Client {
                                                  std::span<const Address> nodes,
                                                  const PutOptions& options = {});
   // scatter() and put_joined() in steps. Nothing happens before the first, and `options.wait` is
-  // not used.
+  // not used. The wait for their keys does not pause.
   [[nodiscard]] Result<PendingPut> start_scatter(std::span<const Bytes> buffers,
                                                  std::vector<Address> nodes,
                                                  const PutOptions& options = {});
@@ -430,6 +435,21 @@ class Client {
   [[nodiscard]] Result<std::vector<Ref>> refs(const Job& job, const Wait& wait = {});
   // Frees all its objects, and later puts into it give kJobEnded. Ending twice is not an error.
   [[nodiscard]] Result<> end_job(const Job& job, const Wait& wait = {});
+
+  // Waits until the key exists. With a timeout of zero it only looks.
+  [[nodiscard]] Result<Ref> lookup(const Job& job, std::string_view key, const Wait& wait = {});
+  [[nodiscard]] Result<std::optional<Keyed>> find_key(const Job& job, std::string_view key,
+                                                      const Wait& wait = {});
+  // Sorted by key. Like the calls around it, it needs only the catalog.
+  [[nodiscard]] Result<std::vector<Keyed>> keys(const Job& job, std::string_view prefix = {},
+                                                const Wait& wait = {});
+  [[nodiscard]] Result<> wait_for_keys(const Job& job, std::string_view prefix, std::uint64_t count,
+                                       const Wait& wait = {});
+  // Names objects that this node has put into the job, and gives what each key names then. Unless
+  // it gives kInvalidArgument, those that no key names are freed, even after an error.
+  [[nodiscard]] Result<std::vector<Keyed>> write_keys(const Job& job,
+                                                      std::span<const KeyWrite> writes,
+                                                      const Wait& wait = {});
 
   // Starts to copy the objects to `node`.
   // Returns as soon as this node is sure to get the request, which then outlives the worker.

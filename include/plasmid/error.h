@@ -22,17 +22,20 @@ enum class ErrorCode : std::uint8_t {
   kInvalidArgument,  // The call makes no sense as it was made.
   kSystem,           // The operating system refused something.
   kJobEnded,         // The job has ended, or no member knows of it.
+  kKeyExists,        // The key names an object with other bytes.
 };
 
 // "ObjectLost", "OwnerDied" and so on.
 std::string_view name_of(ErrorCode code);
 
 struct PartialList;
+struct Ref;
 
 struct Error {
   ErrorCode code;
   std::string message;                           // Names the object, the node and the cause.
   std::shared_ptr<const PartialList> results{};  // Only of a listing that may be incomplete.
+  std::shared_ptr<const Ref> existing{};         // Only with kKeyExists: what the key names.
 };
 
 template <class T = void>

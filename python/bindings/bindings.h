@@ -72,6 +72,7 @@ nb::list to_dicts(const std::vector<Owned>& all);
 // The arguments of plasmid.Job.
 nb::tuple fields_of(const Job& job);
 nb::list fields_of_each(const std::vector<Job>& jobs);
+nb::dict dict_of_keys(const std::vector<Keyed>& keys);
 
 // As this process's connections call the node, or else its address in digits. It never waits.
 nb::object name_of_node(const Address& node);
@@ -82,14 +83,21 @@ nb::object to_memoryview(View view);
 // An iterator of (ref, view). `timeout` is for each step.
 nb::object to_iterator(Stream stream, std::optional<double> timeout);
 
-nb::object to_draft(Draft draft, nb::handle store, bool detached);
+// What becomes of a call's objects if their refs do not reach its caller.
+enum class Lifetime : std::uint8_t {
+  kScoped,    // They are freed, and otherwise belong to the caller's scope.
+  kDetached,  // They are freed.
+  kKeyed,     // They stay, since others may have looked them up.
+};
+
+nb::object to_draft(Draft draft, nb::handle store, Lifetime lifetime);
 // `client` must live for as long as this does.
 nb::object to_scope(Client& client);
 
 // Draft.seal in two halves. The first raises unless the draft is open.
 struct Sealing {
   std::shared_ptr<Draft> draft;
-  bool is_detached;
+  Lifetime lifetime;
 };
 Sealing begin_seal(nb::handle draft);
 void end_seal(nb::handle draft, const Ref& ref);

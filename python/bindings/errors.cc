@@ -37,7 +37,9 @@ nb::object to_exception(const Error& error) {
   const nb::object message = nb::steal(
       PyUnicode_DecodeUTF8(error.message.data(), std::ssize(error.message), "backslashreplace"));
   if (!message.is_valid()) throw nb::python_error();
-  return call_python(nb::object(error_types[name.c_str()]), message);
+  nb::object exception = call_python(nb::object(error_types[name.c_str()]), message);
+  if (error.existing) exception.attr("ref") = nb::cast(*error.existing, nb::rv_policy::copy);
+  return exception;
 }
 
 void raise(const Error& error) {
@@ -55,9 +57,10 @@ void raise(const Error& error, const nb::object& found) {
 
 void raise(Failures failures, const nb::list& results) {
   const Error& first = failures.by_place.front().second;
-  const nb::object exception =
-      to_exception({first.code, fmt::format("{} ({} of {} failed)", first.message,
-                                            failures.by_place.size(), results.size())});
+  const nb::object exception = to_exception(
+      {first.code,
+       fmt::format("{} ({} of {} failed)", first.message, failures.by_place.size(), results.size()),
+       nullptr, first.existing});
   exception.attr("_results") = results;
   exception.attr("_failures") = nb::cast(std::move(failures));
   raise_object(exception);

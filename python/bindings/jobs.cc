@@ -44,7 +44,28 @@ void end_job(nb::handle store, nb::handle object, Timeout timeout) {
   unwrap(blocking(timeout, [&](const Wait& wait) { return client.end_job(job, wait); }));
 }
 
+Ref look_up_key(nb::handle store, nb::handle object, nb::handle text, Timeout timeout) {
+  Client& client = client_of(store);
+  const Job job = to_job(object);
+  const std::string key = to_key(text);
+  return unwrap(blocking(timeout, [&](const Wait& wait) { return client.lookup(job, key, wait); }));
+}
+
+nb::dict list_keys(nb::handle store, nb::handle object, nb::handle text, Timeout timeout) {
+  Client& client = client_of(store);
+  const Job job = to_job(object);
+  const std::string prefix = to_key(text, "prefix");
+  const auto ask = [&](const Wait& wait) { return client.keys(job, prefix, wait); };
+  return dict_of_keys(unwrap(blocking(timeout, ask)));
+}
+
 }  // namespace
+
+nb::dict dict_of_keys(const std::vector<Keyed>& keys) {
+  nb::dict dict;
+  for (const Keyed& each : keys) dict[nb::cast(each.key)] = nb::cast(each.ref, nb::rv_policy::copy);
+  return dict;
+}
 
 // A C++ program's label need not be UTF-8.
 nb::tuple fields_of(const Job& job) {
@@ -80,6 +101,9 @@ void bind_jobs(nb::module_& module) {
              "detached"_a, "timeout"_a.none());
   module.def("list_jobs", &list_jobs, "store"_a, "timeout"_a.none());
   module.def("refs_of_job", &refs_of_job, "store"_a, "job"_a.none(), "timeout"_a.none());
+  module.def("lookup", &look_up_key, "store"_a, "job"_a.none(), "key"_a.none(), "timeout"_a.none());
+  module.def("list_keys", &list_keys, "store"_a, "job"_a.none(), "prefix"_a.none(),
+             "timeout"_a.none());
   module.def("end_job", &end_job, "store"_a, "job"_a.none(), "timeout"_a.none());
 }
 

@@ -17,6 +17,7 @@
 #include "bindings/buffers.h"
 #include "bindings/errors.h"
 #include "bindings/interpreter.h"
+#include "bindings/puts.h"
 #include "os/mapping.h"
 #include "os/process.h"
 
@@ -45,12 +46,12 @@ nb::object export_by(Exporter exporter) {
 // A Draft, and what became of it. The GIL guards `draft_`, so only one thread ever ends it.
 class PythonDraft {
  public:
-  PythonDraft(Draft draft, nb::handle store, bool detached)
+  PythonDraft(Draft draft, nb::handle store, Lifetime lifetime)
       : size_(draft.buffer().size()),
         draft_(std::make_shared<Draft>(std::move(draft))),
         store_(nb::borrow(store)),
         client_(&client_of(store)),
-        detached_(detached) {}
+        lifetime_(lifetime) {}
 
   bool is_open() const { return draft_ != nullptr; }
 
@@ -76,14 +77,12 @@ class PythonDraft {
     to_wait(timeout);  // A bad timeout must not cost the draft.
     const std::shared_ptr<Draft> draft = std::move(draft_);
     Result<Ref> sealed = blocking(timeout, [&](const Wait& wait) { return draft->seal(wait); });
-    free_if_interrupted(*client_, {&sealed, 1});
-    if (!detached_) add_to_scope(*client_, {&sealed, 1});
-    return ref_.emplace(unwrap(std::move(sealed)));
+    return ref_.emplace(hand_over(*client_, std::move(sealed), lifetime_));
   }
 
   Sealing begin_seal() {
     require_open();
-    return {std::move(draft_), detached_};
+    return {std::move(draft_), lifetime_};
   }
   void end_seal(const Ref& ref) { ref_ = ref; }
 
@@ -107,7 +106,7 @@ class PythonDraft {
   std::shared_ptr<Draft> draft_;
   nb::object store_;
   Client* client_;
-  bool detached_;
+  Lifetime lifetime_;
   std::optional<Ref> ref_;
   pid_t process_ = os::this_process();
 };
@@ -209,8 +208,8 @@ const PyType_Slot kOwnPagesSlots[] = {{Py_bf_getbuffer, reinterpret_cast<void*>(
 
 nb::object to_memoryview(View view) { return export_by(std::move(view)); }
 
-nb::object to_draft(Draft draft, nb::handle store, bool detached) {
-  return nb::cast(PythonDraft(std::move(draft), store, detached));
+nb::object to_draft(Draft draft, nb::handle store, Lifetime lifetime) {
+  return nb::cast(PythonDraft(std::move(draft), store, lifetime));
 }
 
 Sealing begin_seal(nb::handle draft) { return nb::cast<PythonDraft&>(draft).begin_seal(); }

@@ -7,6 +7,7 @@
 #include <utility>
 #include <vector>
 
+#include "bindings/bindings.h"
 #include "bindings/buffers.h"
 #include "plasmid/client.h"
 
@@ -22,24 +23,31 @@ inline std::uint64_t to_draft_size(std::int64_t size) {
   return size;
 }
 
+std::string to_key(nb::handle key, const char* what = "key");
+
 // The keywords of a put. Making one needs the GIL, and using it does not.
 class PutKeywords {
  public:
-  PutKeywords(std::int64_t copies, bool detached, nb::handle job);
+  PutKeywords(std::int64_t copies, bool detached, nb::handle job, nb::handle key);
+  PutKeywords(std::int64_t copies, bool detached, nb::handle job, nb::handle keys,
+              std::size_t objects);
 
-  PutOptions with(const Wait& wait) const { return {wait, copies_, detached_, job_}; }
-  // Whether the objects outlast their maker, and so its scopes.
-  bool detaches() const { return detached_ || job_; }
+  PutOptions with(const Wait& wait) const { return {wait, copies_, detached_, job_, {}, keys_}; }
+  Lifetime lifetime() const {
+    if (!keys_.empty()) return Lifetime::kKeyed;
+    return detached_ || job_ ? Lifetime::kDetached : Lifetime::kScoped;
+  }
 
  private:
   std::uint32_t copies_;
   bool detached_;
   std::optional<Job> job_;
+  std::vector<std::string> keys_;
 };
 
 // Every object made reaches the caller and its scope, as a value or in an error's `results`, or is
-// freed.
-Ref hand_over(Client& client, Result<Ref> made, bool detached);
-nb::list hand_over(Client& client, std::vector<Result<Ref>> made, bool detached);
+// freed, or has a key.
+Ref hand_over(Client& client, Result<Ref> made, Lifetime lifetime);
+nb::list hand_over(Client& client, std::vector<Result<Ref>> made, Lifetime lifetime);
 
 }  // namespace plasmid::python

@@ -61,30 +61,37 @@ void free_made(Client& client, const MadeRefs& made) {
 }
 
 // For a call that makes objects.
-Number make(Queue& queue, Queue::Manner manner, std::function<MadeRefs(Client&, const Wait&)> call,
-            std::function<nb::object(Client&, MadeRefs)> convert) {
-  auto scoped = [&client = queue.client(), manner, convert = std::move(convert)](
+Number make(Queue& queue, CompletionQueue::Work work, Lifetime lifetime,
+            std::function<MadeRefs(Client&, const Wait&)> call,
+            std::function<nb::object(Client&, MadeRefs, Lifetime)> convert) {
+  auto scoped = [&client = queue.client(), lifetime, convert = std::move(convert)](
                     MadeRefs made, const nb::object& scope) {
-    if (!manner.outlasts_connection) add_to_heir_of(scope, made);
-    return convert(client, std::move(made));
+    if (lifetime == Lifetime::kScoped) add_to_heir_of(scope, made);
+    return convert(client, std::move(made), std::max(lifetime, Lifetime::kDetached));
   };
-  return queue.start(std::move(call), std::move(scoped), manner, free_made);
+  const auto undo = [lifetime](Client& client, const MadeRefs& made) {
+    if (lifetime != Lifetime::kKeyed) free_made(client, made);
+  };
+  return queue.start(std::move(call), std::move(scoped), {work, lifetime != Lifetime::kScoped},
+                     undo);
 }
 
-nb::object only_ref(Client& client, MadeRefs made) {
-  return nb::cast(hand_over(client, std::move(made.front()), true));
+nb::object only_ref(Client& client, MadeRefs made, Lifetime lifetime) {
+  return nb::cast(hand_over(client, std::move(made.front()), lifetime));
 }
 
 Number queue_put_joined(Queue& queue, nb::handle objects, std::int64_t copies, bool detached,
-                        nb::handle job) {
-  const PutKeywords how(copies, detached, job);
+                        nb::handle job, nb::handle key) {
+  const PutKeywords how(copies, detached, job, key);
   const auto held = std::make_shared<Buffers>(objects);
   const auto call = [how, parts = std::span(held->bytes())](Client& client, const Wait& wait) {
     return MadeRefs{parts.size() == 1 ? client.put(parts.front(), how.with(wait))
                                       : client.put_joined(parts, how.with(wait))};
   };
-  return make(queue, {work_for(*held), how.detaches()}, call,
-              [held](Client& client, MadeRefs made) { return only_ref(client, std::move(made)); });
+  return make(queue, work_for(*held), how.lifetime(), call,
+              [held](Client& client, MadeRefs made, Lifetime lifetime) {
+                return only_ref(client, std::move(made), lifetime);
+              });
 }
 
 Number queue_placing(Queue& queue, const std::shared_ptr<Buffers>& held, std::optional<Homes> homes,
@@ -96,32 +103,35 @@ Number queue_placing(Queue& queue, const std::shared_ptr<Buffers>& held, std::op
     if (!nodes) return MadeRefs(buffers.size(), fail(nodes.error()));
     return client.scatter(buffers, *nodes, how.with(wait));
   };
-  return make(
-      queue, {work_for(*held), how.detaches()}, std::move(call),
-      [held](Client& client, MadeRefs made) { return hand_over(client, std::move(made), true); });
+  return make(queue, work_for(*held), how.lifetime(), std::move(call),
+              [held](Client& client, MadeRefs made, Lifetime lifetime) {
+                return hand_over(client, std::move(made), lifetime);
+              });
 }
 
 Number queue_put_many(Queue& queue, nb::handle objects, std::int64_t copies, bool detached,
-                      nb::handle job) {
-  return queue_placing(queue, std::make_shared<Buffers>(objects), {}, {copies, detached, job});
+                      nb::handle job, nb::handle keys) {
+  const auto held = std::make_shared<Buffers>(objects);
+  return queue_placing(queue, held, {}, {copies, detached, job, keys, held->bytes().size()});
 }
 
 Number queue_scatter(Queue& queue, nb::handle objects, nb::handle names, std::int64_t copies,
-                     bool detached, nb::handle job) {
+                     bool detached, nb::handle job, nb::handle keys) {
   const auto held = std::make_shared<Buffers>(objects);
-  return queue_placing(queue, held, Homes(names, held->bytes().size()), {copies, detached, job});
+  return queue_placing(queue, held, Homes(names, held->bytes().size()),
+                       {copies, detached, job, keys, held->bytes().size()});
 }
 
 Number queue_create(Queue& queue, std::int64_t size, std::int64_t copies, bool detached,
-                    nb::handle job) {
-  const PutKeywords how(copies, detached, job);
+                    nb::handle job, nb::handle key) {
+  const PutKeywords how(copies, detached, job, key);
   return ask(
       queue,
       [how, bytes = to_draft_size(size)](Client& client, const Wait& wait) {
         return client.create(bytes, how.with(wait));
       },
       [&queue, how](Draft draft) {
-        return to_draft(std::move(draft), queue.store(), how.detaches());
+        return to_draft(std::move(draft), queue.store(), how.lifetime());
       });
 }
 
@@ -131,10 +141,10 @@ Number queue_seal(Queue& queue, const nb::object& object) {
   const std::shared_ptr<Draft> draft(sealing.draft.get(),
                                      [all = sealing.draft](Draft* own) { own->discard(); });
   return make(
-      queue, {work_for(draft->buffer().size()), sealing.is_detached},
+      queue, work_for(draft->buffer().size()), sealing.lifetime,
       [draft](Client& /*client*/, const Wait& wait) { return MadeRefs{draft->seal(wait)}; },
-      [object](Client& client, MadeRefs made) {
-        nb::object ref = only_ref(client, std::move(made));
+      [object](Client& client, MadeRefs made, Lifetime lifetime) {
+        nb::object ref = only_ref(client, std::move(made), lifetime);
         end_seal(object, to_ref(ref));
         return ref;
       });
@@ -146,7 +156,8 @@ Number queue_adopt(Queue& queue, nb::handle object, nb::handle into) {
   const auto call = [=](Client& client, const Wait& wait) {
     return MadeRefs{job ? client.adopt_into(*job, ref, wait) : client.adopt(ref, wait)};
   };
-  return make(queue, {work_for(ref.size), job.has_value()}, call, only_ref);
+  return make(queue, work_for(ref.size), job ? Lifetime::kDetached : Lifetime::kScoped, call,
+              only_ref);
 }
 
 Number queue_get_ranges(Queue& queue, nb::handle objects, bool verify) {
@@ -195,6 +206,21 @@ Number queue_job(Queue& queue, const std::string& label, std::optional<std::int6
       });
 }
 
+Number queue_lookup(Queue& queue, nb::handle in, nb::handle text, bool only_looks) {
+  return ask(queue, [job = to_job(in), key = to_key(text), only_looks](Client& client, Wait wait) {
+    if (only_looks) wait.timeout = Duration::zero();
+    return client.lookup(job, key, wait);
+  });
+}
+
+Number queue_keys(Queue& queue, nb::handle in, nb::handle text) {
+  const auto call = [job = to_job(in), prefix = to_key(text, "prefix")](Client& client,
+                                                                        const Wait& wait) {
+    return client.keys(job, prefix, wait);
+  };
+  return ask(queue, call, dict_of_keys);
+}
+
 // For a method of Client that takes a Wait, after any arguments that need no conversion.
 template <auto Method, class... Arguments>
 Number queue_method(Queue& queue, Arguments... arguments) {
@@ -208,10 +234,13 @@ void bind_queued_writes(nb::class_<Queue>& queue) {
   const auto copies = "copies"_a = 1;
   const auto detached = "detached"_a = false;
   const auto job = "job"_a = nb::none();
-  queue.def("put_joined", &queue_put_joined, "parts"_a, nb::kw_only(), copies, detached, job)
-      .def("put_many", &queue_put_many, "buffers"_a, nb::kw_only(), copies, detached, job)
-      .def("scatter", &queue_scatter, "buffers"_a, "nodes"_a, nb::kw_only(), copies, detached, job)
-      .def("create", &queue_create, "size"_a, nb::kw_only(), copies, detached, job)
+  const auto key = "key"_a = nb::none();
+  const auto keys = "keys"_a = nb::none();
+  queue.def("put_joined", &queue_put_joined, "parts"_a, nb::kw_only(), copies, detached, job, key)
+      .def("put_many", &queue_put_many, "buffers"_a, nb::kw_only(), copies, detached, job, keys)
+      .def("scatter", &queue_scatter, "buffers"_a, "nodes"_a, nb::kw_only(), copies, detached, job,
+           keys)
+      .def("create", &queue_create, "size"_a, nb::kw_only(), copies, detached, job, key)
       .def("seal", &queue_seal, "draft"_a)
       .def("adopt", &queue_adopt, "ref"_a, nb::kw_only(), job)
       .def("job", &queue_job, "label"_a, "copies"_a.none(), "quota"_a, "detached"_a);
@@ -251,6 +280,8 @@ void bind_queued_calls(nb::class_<Queue>& queue) {
       .def("arrived_bytes", arrived, "ref"_a)
       .def("jobs", jobs)
       .def("refs", refs, "job"_a.none())
+      .def("lookup", &queue_lookup, "job"_a.none(), "key"_a.none(), "only_looks"_a)
+      .def("keys", &queue_keys, "job"_a.none(), "prefix"_a.none())
       .def("end_job", end_job, "job"_a.none())
       .def("stats", &queue_method<&Client::stats>)
       .def("overview", &queue_method<&Client::overview, std::string>, "node"_a)

@@ -191,6 +191,9 @@ void bind_ref(nb::module_& module) {
   add_property(
       "size", [](nb::handle self) { return used(self).size; }, "The object's size in bytes.");
   add_property(
+      "id", [](const Ref& ref) { return ref.id.to_string(); },
+      "Text that no other object has. Error messages name the object by it.");
+  add_property(
       "home", [](const Ref& ref) { return name_of_node(ref.home); },
       "The node where the object was first placed. It asks nobody, so that node may be gone.");
   add_property(

@@ -74,39 +74,40 @@ class Store {
   const std::string& node() const { return client_->node(); }
   std::vector<std::string> nodes(bool all) const { return client_->nodes(all); }
 
-  Ref put(nb::handle object, Timeout timeout, std::int64_t copies, bool detached, nb::handle job) {
-    const PutKeywords how(copies, detached, job);
+  Ref put(nb::handle object, Timeout timeout, std::int64_t copies, bool detached, nb::handle job,
+          nb::handle key) {
+    const PutKeywords how(copies, detached, job, key);
     const Buffer buffer(object);
     const auto put = [&](const Wait& wait) { return client_->put(buffer.bytes(), how.with(wait)); };
     return hand_over(*client_, blocking(timeout, put, are_quick_to_put(std::array{buffer.bytes()})),
-                     how.detaches());
+                     how.lifetime());
   }
 
   nb::list put_many(nb::handle objects, Timeout timeout, std::int64_t copies, bool detached,
-                    nb::handle job) {
-    const PutKeywords how(copies, detached, job);
+                    nb::handle job, nb::handle keys) {
     const Buffers buffers(objects);
+    const PutKeywords how(copies, detached, job, keys, buffers.bytes().size());
     const auto put = [&](const Wait& wait) {
       return client_->put_many(buffers.bytes(), how.with(wait));
     };
     return hand_over(*client_, blocking(timeout, put, are_quick_to_put(buffers.bytes())),
-                     how.detaches());
+                     how.lifetime());
   }
 
   Ref put_joined(nb::handle objects, Timeout timeout, std::int64_t copies, bool detached,
-                 nb::handle job) {
-    const PutKeywords how(copies, detached, job);
+                 nb::handle job, nb::handle key) {
+    const PutKeywords how(copies, detached, job, key);
     const Buffers parts(objects);
     Result<Ref> made = blocking(timeout, [&](const Wait& wait) {
       return client_->put_joined(parts.bytes(), how.with(wait));
     });
-    return hand_over(*client_, std::move(made), how.detaches());
+    return hand_over(*client_, std::move(made), how.lifetime());
   }
 
   nb::list scatter(nb::handle objects, nb::handle names, Timeout timeout, std::int64_t copies,
-                   bool detached, nb::handle job) {
-    const PutKeywords how(copies, detached, job);
+                   bool detached, nb::handle job, nb::handle keys) {
     const Buffers buffers(objects);
+    const PutKeywords how(copies, detached, job, keys, buffers.bytes().size());
     const Countdown countdown(timeout);
     const Homes homes(names, buffers.bytes().size());
     const std::vector<Address> places =
@@ -116,16 +117,16 @@ class Store {
                               [&](const Wait& wait) {
                                 return client_->scatter(buffers.bytes(), places, how.with(wait));
                               }),
-                     how.detaches());
+                     how.lifetime());
   }
 
   nb::object create(std::int64_t size, Timeout timeout, std::int64_t copies, bool detached,
-                    nb::handle job) {
-    const PutKeywords how(copies, detached, job);
+                    nb::handle job, nb::handle key) {
+    const PutKeywords how(copies, detached, job, key);
     const std::uint64_t bytes = to_draft_size(size);
     Draft draft = unwrap(blocking(
         timeout, [&](const Wait& wait) { return client_->create(bytes, how.with(wait)); }));
-    return to_draft(std::move(draft), nb::find(this), how.detaches());
+    return to_draft(std::move(draft), nb::find(this), how.lifetime());
   }
 
   nb::object scope() { return to_scope(*client_); }
@@ -175,7 +176,7 @@ class Store {
     Result<Ref> made = blocking(timeout, [&](const Wait& wait) {
       return job ? client_->adopt_into(*job, ref, wait) : client_->adopt(ref, wait);
     });
-    return hand_over(*client_, std::move(made), job.has_value());
+    return hand_over(*client_, std::move(made), job ? Lifetime::kDetached : Lifetime::kScoped);
   }
 
   Push push(nb::handle objects, std::string_view name) {
@@ -276,25 +277,31 @@ void bind_writing(nb::class_<Store>& store) {
   const auto copies = "copies"_a = 1;
   const auto detached = "detached"_a = false;
   const auto job = "job"_a = nb::none();
+  const auto key = "key"_a = nb::none();
+  const auto keys = "keys"_a = nb::none();
   store
       .def("put", &Store::put, "buffer"_a, timeout_argument(), nb::kw_only(), copies, detached, job,
+           key,
            "Copies a contiguous buffer into the store, and returns its ref once it is saved.\n\n"
            "An array must be in C order. put_value takes any, and keeps its shape and type.\n"
            "With `copies`, it is saved on that many nodes, and copied again when one is lost.\n"
-           "With `job`, or if `detached`, it outlives this connection, its node and any scope.")
+           "With `job`, or if `detached`, it outlives this connection, its node and any scope.\n"
+           "With `key`, lookup finds it in that job. If the key exists, the same bytes give its "
+           "ref\n"
+           "and make up its copies, and other bytes raise KeyExists.")
       .def("put_many", &Store::put_many, "buffers"_a, timeout_argument(), nb::kw_only(), copies,
-           detached, job,
+           detached, job, keys,
            "Puts each buffer, far faster than one call each, and returns their refs.\n\n"
            "If some fail, the error's `results` has a ref or an error for each buffer.")
       .def("put_joined", &Store::put_joined, "parts"_a, timeout_argument(), nb::kw_only(), copies,
-           detached, job, "The same as put(b''.join(parts)), without making that copy.")
+           detached, job, key, "The same as put(b''.join(parts)), without making that copy.")
       .def("scatter", &Store::scatter, "buffers"_a, "nodes"_a, timeout_argument(), nb::kw_only(),
-           copies, detached, job,
+           copies, detached, job, keys,
            "Places buffers[i] on nodes[i], and returns their refs once all are saved there.\n\n"
            "The whole may be larger than this node's store. If some fail, the error's\n"
            "`results` has a ref or an error for each buffer.")
       .def("create", &Store::create, "size"_a, timeout_argument(), nb::kw_only(), copies, detached,
-           job, "Returns a Draft of `size` zero bytes, to be written in place.")
+           job, key, "Returns a Draft of `size` zero bytes, to be written in place.")
       .def("scope", &Store::scope, nb::keep_alive<0, 1>(),
            "`with store.scope():` frees what this thread or task puts inside it, unless detached.")
       .def("_innermost_scope", [](const Store& self) { return innermost_scope(self.client()); })

@@ -79,6 +79,10 @@ class Ref:
     @property
     def size(self) -> int: ...
     @property
+    def id(self) -> str:
+        """Text that no other object has. Error messages name the object by it."""
+
+    @property
     def home(self) -> str: ...
     @property
     def _owner_node(self) -> str: ...
@@ -245,6 +249,7 @@ class Queue:
         copies: int = 1,
         detached: bool = False,
         job: Job | None = None,
+        key: str | None = None,
     ) -> int: ...
     def put_many(
         self,
@@ -253,6 +258,7 @@ class Queue:
         copies: int = 1,
         detached: bool = False,
         job: Job | None = None,
+        keys: Iterable[str] | None = None,
     ) -> int: ...
     def scatter(
         self,
@@ -262,12 +268,21 @@ class Queue:
         copies: int = 1,
         detached: bool = False,
         job: Job | None = None,
+        keys: Iterable[str] | None = None,
     ) -> int: ...
     def create(
-        self, size: int, *, copies: int = 1, detached: bool = False, job: Job | None = None
+        self,
+        size: int,
+        *,
+        copies: int = 1,
+        detached: bool = False,
+        job: Job | None = None,
+        key: str | None = None,
     ) -> int: ...
     def seal(self, draft: Draft) -> int: ...
     def get_ranges(self, ranges: Iterable[tuple[Ref, int, int | None]], verify: bool) -> int: ...
+    def lookup(self, job: Job, key: str, only_looks: bool) -> int: ...
+    def keys(self, job: Job, prefix: str) -> int: ...
     def adopt(self, ref: Ref, *, job: Job | None = None) -> int: ...
     def job(self, label: str, copies: int | None, quota: int, detached: bool) -> int: ...
     def push(self, refs: Ref | Iterable[Ref], node: str) -> int: ...
@@ -351,6 +366,7 @@ class Store:
         copies: int = 1,
         detached: bool = False,
         job: Job | None = None,
+        key: str | None = None,
     ) -> Ref:
         """Copies a contiguous buffer into the store, and returns its ref once it is saved.
 
@@ -367,6 +383,7 @@ class Store:
         copies: int = 1,
         detached: bool = False,
         job: Job | None = None,
+        keys: Iterable[str] | None = None,
     ) -> list[Ref]:
         """Puts each buffer, far faster than one call each, and returns their refs.
 
@@ -381,6 +398,7 @@ class Store:
         copies: int = 1,
         detached: bool = False,
         job: Job | None = None,
+        key: str | None = None,
     ) -> Ref:
         """The same as put(b''.join(parts)), without making that copy."""
 
@@ -393,6 +411,7 @@ class Store:
         copies: int = 1,
         detached: bool = False,
         job: Job | None = None,
+        keys: Iterable[str] | None = None,
     ) -> list[Ref]:
         """Places buffers[i] on nodes[i], and returns their refs once all are saved there.
 
@@ -408,6 +427,7 @@ class Store:
         copies: int = 1,
         detached: bool = False,
         job: Job | None = None,
+        key: str | None = None,
     ) -> Draft:
         """Returns a Draft of `size` zero bytes, to be written in place."""
 
@@ -547,4 +567,6 @@ def make_job(
 ) -> tuple: ...
 def list_jobs(store: Store, timeout: float | None) -> list[tuple]: ...
 def refs_of_job(store: Store, job: Job, timeout: float | None) -> list[Ref]: ...
+def lookup(store: Store, job: Job, key: str, timeout: float | None) -> Ref: ...
+def list_keys(store: Store, job: Job, prefix: str, timeout: float | None) -> dict[str, Ref]: ...
 def end_job(store: Store, job: Job, timeout: float | None) -> None: ...

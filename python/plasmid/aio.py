@@ -54,8 +54,9 @@ async def connect(
 class AsyncStore:
     """A Store for one event loop at a time. Each call does what the Store's of that name does.
 
-    Any call can be cancelled. A read then gives up its pins, and a write leaves no object. A
-    timeout is a cancellation that raises Timeout. `store` is the same connection, for blocking use.
+    Any call can be cancelled. A read then gives up its pins, and a write leaves no object
+    but those that have got their keys. A timeout is a cancellation that raises Timeout. `store` is
+    the same connection, for blocking use.
     """
 
     def __init__(self, store: Store) -> None:
@@ -172,7 +173,7 @@ class AsyncStore:
         return AsyncPush(await self._ask(None, Queue.push, refs, node), self._listen)
 
     def put(self, buffer: "Buffer", timeout: float | None = None, **options: Any) -> Pending[Ref]:
-        """Copies a buffer into the store. The options are `copies`, `detached` and `job`."""
+        """Copies a buffer into the store. The options are `copies`, `detached`, `job`, `key`."""
         return self._write(partial(Queue.put_joined, parts=[buffer], **options), timeout)
 
     def put_many(
@@ -271,6 +272,16 @@ class AsyncStore:
     async def refs(self, job: Job, timeout: float | None = None) -> list[Ref]:
         """All that the job has saved. It raises as Store.refs does."""
         return await self._ask(timeout, Queue.refs, job)
+
+    async def lookup(self, job: Job, key: str, timeout: float | None = None) -> Ref:
+        """Waits until the job has this key, and returns its ref. `timeout=0` only looks."""
+        return await self._ask(timeout or None, Queue.lookup, job, key, timeout == 0)
+
+    async def keys(
+        self, job: Job, prefix: str = "", timeout: float | None = None
+    ) -> dict[str, Ref]:
+        """The job's keys that begin with `prefix`, sorted."""
+        return await self._ask(timeout, Queue.keys, job, prefix)
 
     async def end_job(self, job: Job, timeout: float | None = None) -> None:
         """Frees all the job's objects. If this is cancelled, the job ends all the same."""

@@ -57,6 +57,13 @@ class JobEnded(Error):
     """The job has ended, or no member of the cluster knows of it."""
 
 
+class KeyExists(Error):
+    """The key names an object with other bytes."""
+
+    ref: "Ref"
+    """That object."""
+
+
 class ObjectCorrupt(Error):
     """Every copy that can be reached fails its checksum."""
 

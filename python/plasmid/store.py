@@ -65,6 +65,17 @@ class Store(_native.Store):
         """
         return _native.refs_of_job(self, job, timeout)
 
+    def lookup(self, job: Job, key: str, timeout: float | None = None) -> Ref:
+        """Waits until the job has this key, and returns its ref. `timeout=0` only looks.
+
+        It raises Timeout, or JobEnded as soon as the job ends.
+        """
+        return _native.lookup(self, job, key, timeout)
+
+    def keys(self, job: Job, prefix: str = "", timeout: float | None = None) -> dict[str, Ref]:
+        """The job's keys that begin with `prefix`, sorted. It needs only the catalog."""
+        return _native.list_keys(self, job, prefix, timeout)
+
     def end_job(self, job: Job, timeout: float | None = None) -> None:
         """Frees all the job's objects. Later puts into it raise JobEnded.
 
@@ -80,13 +91,14 @@ class Store(_native.Store):
         copies: int = 1,
         detached: bool = False,
         job: Job | None = None,
+        key: str | None = None,
     ) -> Ref:
         """Puts anything that pickles. The bytes of its arrays go straight into the store.
 
         What pickle loses is lost here too, such as an attribute that was set on a data frame.
         """
         parts = values.to_parts(value)
-        return self.put_joined(parts, copies=copies, detached=detached, job=job, timeout=timeout)
+        return self.put_joined(parts, timeout, copies=copies, detached=detached, job=job, key=key)
 
     # values.loads says what `writable` gains, why it is off and when to turn it on.
     def get_value(

@@ -88,6 +88,8 @@ std::string_view name_of(ErrorCode code) {
       return "InvalidArgument";
     case ErrorCode::kJobEnded:
       return "JobEnded";
+    case ErrorCode::kKeyExists:
+      return "KeyExists";
     case ErrorCode::kSystem:
       break;
   }

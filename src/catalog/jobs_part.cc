@@ -6,6 +6,7 @@
 #include <ranges>
 
 #include "base/timeouts.h"
+#include "catalog/keys_part.h"
 #include "catalog/members_part.h"
 #include "catalog/shares_part.h"
 #include "wire/repair_messages.h"
@@ -253,6 +254,7 @@ void JobsPart::end(JobId id) {  // NOLINT(misc-no-recursion): a child has no chi
   for (const SessionId watcher : ended.mapped().watchers) untold_[watcher].push_back(id);
   host_.erase(kLivingJobs, Fields().add(id));
   host_.shares().on_job_ended(id);
+  host_.keys().on_job_ended(id);
 }
 
 // Nodes speak at least twice in a timeout, so a longer gap was an outage.

@@ -4,6 +4,7 @@
 
 #include "base/units.h"
 #include "catalog/jobs_part.h"
+#include "catalog/keys_part.h"
 #include "catalog/members_part.h"
 #include "catalog/shares_part.h"
 #include "catalog/streams.h"
@@ -43,12 +44,13 @@ Machine::~Machine() = default;
 
 void Machine::make_parts() {
   parts_ = {std::make_unique<MembersPart>(*this), std::make_unique<JobsPart>(*this),
-            std::make_unique<SharesPart>(*this)};
+            std::make_unique<SharesPart>(*this), std::make_unique<KeysPart>(*this)};
 }
 
 MembersPart& Machine::members() { return static_cast<MembersPart&>(*parts_[0]); }
 JobsPart& Machine::jobs() { return static_cast<JobsPart&>(*parts_[1]); }
 SharesPart& Machine::shares() { return static_cast<SharesPart&>(*parts_[2]); }
+KeysPart& Machine::keys() { return static_cast<KeysPart&>(*parts_[3]); }
 
 Result<> Machine::load(const Rows& rows) {
   make_parts();

@@ -77,6 +77,7 @@ class Machine final : public Host {
   MembersPart& members() override;
   JobsPart& jobs() override;
   SharesPart& shares() override;
+  KeysPart& keys() override;
 
  private:
   enum class Stage : std::uint8_t { kAwaitsHello, kWelcomed, kDismissed };
@@ -126,7 +127,7 @@ class Machine final : public Host {
   std::size_t round_bytes_ = 0;
   bool is_stamped_ = false;
   Counts counts_;
-  std::array<std::unique_ptr<Part>, 3> parts_;  // In the order of their tables.
+  std::array<std::unique_ptr<Part>, 4> parts_;  // In the order of their tables.
 };
 
 }  // namespace plasmid::catalog

@@ -1,4 +1,4 @@
-// One subject of the catalog: its members, its jobs or its shares. A part keeps its state in
+// One subject of the catalog: its members, jobs, shares or keys. A part keeps its state in
 // memory, and records each change as rows, from which it is rebuilt at a start. It does no I/O.
 //
 // All that is written between two commits is stored together or not at all, and nothing that a part
@@ -17,6 +17,7 @@ namespace plasmid::catalog {
 class MembersPart;
 class JobsPart;
 class SharesPart;
+class KeysPart;
 
 // One connection. Ids are never used again, and an incarnation has at most one at a time.
 enum class SessionId : std::uint64_t {};
@@ -83,6 +84,7 @@ class Host {
   virtual MembersPart& members() = 0;
   virtual JobsPart& jobs() = 0;
   virtual SharesPart& shares() = 0;
+  virtual KeysPart& keys() = 0;
 
  protected:
   ~Host() = default;

@@ -17,7 +17,13 @@ namespace plasmid::catalog {
 inline constexpr int kFormat = 1;
 
 // Each part has the sixteen tables from its own on.
-enum class Table : std::uint8_t { kHistory = 0, kMembers = 16, kJobs = 32, kShares = 48 };
+enum class Table : std::uint8_t {
+  kHistory = 0,
+  kMembers = 16,
+  kJobs = 32,
+  kShares = 48,
+  kKeys = 64
+};
 
 constexpr Table operator+(Table first, int more) {
   return static_cast<Table>(static_cast<int>(first) + more);

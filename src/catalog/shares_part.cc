@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "catalog/jobs_part.h"
+#include "catalog/keys_part.h"
 #include "catalog/members_part.h"
 
 namespace plasmid::catalog {
@@ -260,6 +261,13 @@ bool SharesPart::close(const Call& call, const wire::In<wire::CloseShares>& clos
   return true;
 }
 
+void SharesPart::change(std::span<const wire::ShareRun> saved,
+                        std::span<const wire::ShareRun> freed) {
+  save(saved);
+  free(freed);
+  settle();
+}
+
 void SharesPart::save(std::span<const wire::ShareRun> runs) {
   for (const auto& [id, run] : runs) {
     Share* share = find_in(shares_, id);
@@ -281,6 +289,7 @@ std::vector<OwnerId> SharesPart::free(std::span<const wire::ShareRun> runs) {
     run.end = std::min(run.end, wire::kFirstDoubt / NumberSet::kWordBits);
     if (!run.is_valid()) continue;
     for (const NumberSet::Run& added : share->numbers.free(run)) {
+      host_.keys().on_freed(id, added);
       for (const SessionId follower : share->followers) news_[follower].push_back({id, added});
     }
   }
@@ -326,6 +335,7 @@ void SharesPart::forget(OwnerId id) {
   by_job_.at(share.job).erase(id);
   if (by_job_.at(share.job).empty()) by_job_.erase(share.job);
   share.numbers.erase(host_, id);
+  host_.keys().on_freed(id, {0, NumberSet::kWords, UINT64_MAX});
   host_.erase(kShareRows, Fields().add(id));
   shares_.erase(id);
   changed_.erase(id);

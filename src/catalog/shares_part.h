@@ -27,6 +27,11 @@ class SharesPart final : public Part {
   void on_job_ended(JobId job);
   // On proof that the incarnation will never run again.
   void on_life_ended(std::uint64_t incarnation);
+  // Zero if the object is freed.
+  JobId job_of_unfreed(const ObjectId& object) const;
+  // REQUIRES: the runs are valid, and the saved ones below wire::kFirstDoubt.
+  void change(std::span<const wire::ShareRun> saved, std::span<const wire::ShareRun> freed);
+  bool refuses_as_ended(const Call& call, JobId job);
   std::size_t share_count() const { return shares_.size(); }
 
  private:
@@ -94,7 +99,6 @@ class SharesPart final : public Part {
   void answer(const Call& call, const wire::ReadShares& read);
   void unfollow(const Call& call, std::span<const OwnerId> shares);
   bool answer(const Call& call, const wire::In<wire::AskUnfreed>& ask);
-  bool refuses_as_ended(const Call& call, JobId job);
   void ask_for_recount(OwnerId id);
   void tell_abandoned(const Call& call);
   void tell_companions(const Call& call, std::uint64_t life);

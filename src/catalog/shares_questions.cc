@@ -134,6 +134,12 @@ bool SharesPart::answer(const Call& call, const wire::In<wire::AskUnfreed>& ask)
   return true;
 }
 
+JobId SharesPart::job_of_unfreed(const ObjectId& object) const {
+  const auto found = shares_.find(object.owner);
+  if (found == shares_.end() || found->second.numbers.freed().contains(object.number)) return {};
+  return found->second.job;
+}
+
 bool SharesPart::refuses_as_ended(const Call& call, JobId job) {
   if (host_.jobs().living(job) != nullptr) return false;
   host_.refuse(call, ErrorCode::kJobEnded, "the job has ended");

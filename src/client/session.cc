@@ -10,6 +10,7 @@
 #include "base/timeouts.h"
 #include "os/tcp.h"
 #include "wire/dataset_messages.h"
+#include "wire/key_messages.h"
 
 namespace plasmid {
 namespace {
@@ -430,6 +431,7 @@ bool Session::on_message(const wire::Message& message) {
   };
   return wire::ReplyKinds::dispatch(message, settle) ||
          wire::JobReplyKinds::dispatch(message, settle) ||
+         wire::KeyReplyKinds::dispatch(message, settle) ||
          wire::DatasetReplyKinds::dispatch(message, settle);
 }
 

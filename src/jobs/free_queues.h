@@ -51,7 +51,7 @@ class BatchQueue {
   catalog::Pending pending_;
 };
 
-// M: FreeNumbers or AnnounceFrees.
+// M: FreeNumbers, FreeUnnamed or AnnounceFrees.
 template <class M>
 class FreeWriter final : public BatchQueue {
  public:

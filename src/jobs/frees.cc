@@ -109,7 +109,7 @@ void Frees::on_catalog_connected() {
 
 bool Frees::has_unrecorded() const {
   return to_record_.is_open() || to_record_.has_work() || to_announce_.is_open() ||
-         to_announce_.has_work();
+         to_announce_.has_work() || to_release_.is_open() || to_release_.has_work();
 }
 
 void Frees::flush() {
@@ -124,13 +124,14 @@ void Frees::flush() {
   }
   to_record_.flush();
   to_announce_.flush();
+  to_release_.flush();
   to_check_.flush();
   to_follow_.flush();
 }
 
 bool Frees::is_flushed() const {
   return !must_unfollow() && !to_record_.has_work() && !to_announce_.has_work() &&
-         !to_check_.has_work() && !to_follow_.has_work();
+         !to_release_.has_work() && !to_check_.has_work() && !to_follow_.has_work();
 }
 
 }  // namespace plasmid::jobs

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "jobs/free_queues.h"
+#include "wire/key_messages.h"
 
 namespace plasmid::jobs {
 
@@ -27,6 +28,7 @@ class Frees final : private catalog::Follower {
 
   FreeWriter<wire::FreeNumbers>& to_record() { return to_record_; }
   FreeWriter<wire::AnnounceFrees>& to_announce() { return to_announce_; }
+  FreeWriter<wire::FreeUnnamed>& to_release() { return to_release_; }
   FreeReader& to_check() { return to_check_; }
   // The same as to_check().add(), but at most twice in a timeout.
   void check_now_and_then(Share& share);
@@ -54,6 +56,7 @@ class Frees final : private catalog::Follower {
   OnNews on_news_;
   FreeWriter<wire::FreeNumbers> to_record_{cluster_};
   FreeWriter<wire::AnnounceFrees> to_announce_{cluster_};
+  FreeWriter<wire::FreeUnnamed> to_release_{cluster_};
   FreeReader to_check_;
   FreeReader to_follow_;
   std::set<OwnerId> followed_;

@@ -59,6 +59,10 @@ class Jobs {
   // Frees objects of this node's puts that have failed. Nobody has their refs and the catalog does
   // not have them as saved, so their copies go at once, and the catalog hears whenever it can.
   void abandon(OwnerId share, std::span<const std::uint64_t> numbers);
+  // Its steward has yet to hear of some change to the copies here.
+  bool has_unreported(OwnerId share) const {
+    return cluster_.shares.has_changed() || reports_.is_busy(share);
+  }
   // Of the standing job, in this node's directories.
   std::uint64_t detached_objects() const;
 

@@ -28,6 +28,7 @@ class Reports {
   void forget(OwnerId id);
   // Each share that has a copy here has a steward that knows so.
   bool have_stewards();
+  bool is_busy(OwnerId id) const { return busy_.contains(id); }
 
   void on_new_view();
   void on_reset(PeerId node, Cause cause);

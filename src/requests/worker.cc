@@ -3,7 +3,9 @@
 #include <algorithm>
 
 #include "jobs/jobs.h"
+#include "jobs/key_calls.h"
 #include "jobs/list_calls.h"
+#include "jobs/mend_call.h"
 #include "requests/get/gather.h"
 #include "requests/get/range_read.h"
 #include "requests/get/spilled_read.h"
@@ -33,6 +35,7 @@ bool Worker::on_message(const wire::Message& message) {
   if (!owner_ && message.kind != wire::Release::kKind) return false;
   handling_ = message;
   if (wire::JobCallKinds::include(message)) return on_job_request(message);
+  if (wire::KeyCallKinds::include(message)) return on_key_request(message);
   if (wire::RepairRequestKinds::include(message)) return on_repair_request(message);
   if (OwnerPort::takes_from_owner(message)) return owner_->from_owner(message);
   if (owner_) owner_->pulse().note_use();
@@ -183,6 +186,20 @@ bool Worker::on_job_request(const wire::Message& message) {
       },
   };
   return wire::JobCallKinds::dispatch(message, cases);
+}
+
+bool Worker::on_key_request(const wire::Message& message) {
+  const wire::Cases cases{
+      [&](const wire::In<wire::AskKeys>& ask) { return start<jobs::AskKeysCall>(ask.tag, ask); },
+      [&](const wire::In<wire::WriteKeys>& write) {
+        const auto records = wire::key_records_in(write.items);
+        return records && start<jobs::WriteKeysCall>(write.tag, write, *records);
+      },
+      [&](const wire::In<wire::Mend>& mend) {
+        return jobs::MendCall::is_valid(*this, mend) && start<jobs::MendCall>(mend.tag, mend);
+      },
+  };
+  return wire::KeyCallKinds::dispatch(message, cases);
 }
 
 bool Worker::start_push(wire::Tag tag, std::span<const Ref> refs, PeerId to, wire::Keep keep,

@@ -159,6 +159,7 @@ class Worker {
   bool on_request(const wire::Message& message);
   bool on_repair_request(const wire::Message& message);
   bool on_job_request(const wire::Message& message);
+  bool on_key_request(const wire::Message& message);
   bool start_push(wire::Tag tag, std::span<const Ref> refs, PeerId to, wire::Keep keep,
                   PushOrder::Occasion occasion);
   void on_drain(const wire::Drain& drain);

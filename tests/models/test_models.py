@@ -10,6 +10,8 @@ import search
 import shares
 import world
 
+import keys
+
 MANY = 50_000
 SIZES = [
     shares.Size(copies=1, puts=2, terms=5, holders=0, frees=True),
@@ -68,6 +70,15 @@ def test_no_order_of_moves_and_frees_makes_a_list_report_a_false_loss():
 @pytest.mark.parametrize("mutation", losses.MUTATIONS)
 def test_each_rule_of_losses_is_needed(mutation):
     assert losses.check(3, mutation).counter_example
+
+
+def test_a_key_names_one_live_object_and_each_put_hears_the_truth():
+    assert keys.check().counter_example is None
+
+
+@pytest.mark.parametrize("mutation", keys.MUTATIONS)
+def test_each_rule_of_keys_is_needed(mutation):
+    assert keys.check(mutation).counter_example
 
 
 def test_a_put_whose_node_dies_during_its_commit_can_leave_its_object():

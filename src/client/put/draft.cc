@@ -11,6 +11,7 @@
 
 #include "base/layout.h"
 #include "client/client_state.h"
+#include "client/keys.h"
 #include "client/put/new_objects.h"
 #include "client/put/object_writer.h"
 #include "os/fibers.h"
@@ -24,6 +25,7 @@ struct Draft::State {
       : session(std::move(of)),
         size(object_size),
         saving(Saving::of(options)),
+        naming{.job = options.job, .key = options.key, .keys = options.keys},
         object(new_object()) {}
   State(const State&) = delete;
   State& operator=(const State&) = delete;
@@ -57,6 +59,7 @@ struct Draft::State {
   std::shared_ptr<Session> session;
   std::uint64_t size;
   Saving saving;
+  PutOptions naming;
   std::optional<Call> booking;  // Of the room for all its copies, if it has several.
   std::unique_ptr<NewObjects> object;
   std::uint64_t offset = 0;
@@ -220,6 +223,8 @@ Result<Ref> Draft::seal(const Wait& wait) {
     std::vector<Result<Ref>> made = draft.object->wait_until_saved(deadline);
     make_copies(session, made, draft.saving, deadline);
     unclaimed.claim(made);
+    draft.booking.reset();
+    attach_keys(draft.session, draft.naming, made, deadline);
     return made.front();
   });
   draft.object.reset();
@@ -228,8 +233,9 @@ Result<Ref> Draft::seal(const Wait& wait) {
 }
 
 Result<Draft> Client::create(std::uint64_t size, const PutOptions& options) {
-  if (auto possible = check_options(*state_->session, options); !possible)
-    return fail(possible.error());
+  const Result<> possible =
+      check_options(*state_->session, options).and_then([&] { return check_keys(options, 1); });
+  if (!possible) return fail(possible.error());
   auto draft = std::make_unique<Draft::State>(state_->session, size, options);
   Deadline deadline(options.wait);
   const auto offset = draft->take_room(deadline);

@@ -9,6 +9,7 @@
 #include "base/bytes.h"
 #include "base/layout.h"
 #include "client/client_state.h"
+#include "client/keys.h"
 #include "client/put/home_share.h"
 #include "client/put/new_objects.h"
 #include "client/put/object_writer.h"
@@ -404,6 +405,16 @@ std::optional<Result<Ref>> put_in_one_trip(Session& session, Bytes buffer, const
   return fail(outcomes.error());
 }
 
+std::vector<Result<Ref>> save_objects(const std::shared_ptr<Session>& session, Sources sources,
+                                      std::span<const Address> homes, const PutOptions& options) {
+  if (const Result<> valid = check_keys(options, homes.size()); !valid)
+    return {homes.size(), Result<Ref>(fail(valid.error()))};
+  Deadline deadline(options.wait);
+  std::vector<Result<Ref>> made = BatchWriter(*session, sources, homes, options).run();
+  attach_keys(session, options, made, deadline);
+  return made;
+}
+
 Result<> check_one_node_each(std::size_t buffers, std::size_t nodes) {
   if (buffers == nodes) return {};
   return fail(
@@ -419,7 +430,7 @@ std::vector<Result<Ref>> Client::scatter(std::span<const Bytes> buffers,
   if (const auto fits = check_one_node_each(buffers.size(), nodes.size()); !fits) {
     return {buffers.size(), Result<Ref>(fail(fits.error()))};
   }
-  return BatchWriter(*state_->session, Sources::each_of(buffers), nodes, options).run();
+  return save_objects(state_->session, Sources::each_of(buffers), nodes, options);
 }
 
 std::vector<Result<Ref>> Client::put_many(std::span<const Bytes> buffers,
@@ -428,8 +439,8 @@ std::vector<Result<Ref>> Client::put_many(std::span<const Bytes> buffers,
 }
 
 Result<Ref> Client::put(Bytes buffer, const PutOptions& options) {
-  if (buffer.size() <= wire::Put::kLargest && options.copies == 1 &&
-      !Saving::of(options).is_in_job()) {
+  if (buffer.size() <= wire::Put::kLargest && options.copies == 1 && !options.key &&
+      options.keys.empty() && !Saving::of(options).is_in_job()) {
     if (auto result = put_in_one_trip(*state_->session, buffer, options.wait)) return *result;
   }
   return std::move(put_many(std::span(&buffer, 1), options).front());
@@ -442,7 +453,7 @@ Result<Ref> Client::put_joined(std::span<const Bytes> parts, const PutOptions& o
 std::vector<Result<Ref>> Client::put_many_joined(std::span<const std::span<const Bytes>> objects,
                                                  const PutOptions& options) {
   const std::vector homes(objects.size(), state_->session->address());
-  return BatchWriter(*state_->session, Sources::each_joined(objects), homes, options).run();
+  return save_objects(state_->session, Sources::each_joined(objects), homes, options);
 }
 
 struct PendingPut::State {
@@ -451,7 +462,7 @@ struct PendingPut::State {
       : session(std::move(of)),
         sources(bytes),
         homes(std::move(nodes)),
-        options{{}, how.copies, how.detached, how.job} {}
+        options{{}, how.copies, how.detached, how.job, how.key, how.keys} {}
 
   std::shared_ptr<Session> session;
   Sources sources;
@@ -469,12 +480,19 @@ std::optional<std::vector<Result<Ref>>> PendingPut::advance(const Wait& wait) {
   if (!state_) return std::vector<Result<Ref>>();
   State& put = *state_;
   put.options.wait = {.interrupted = wait.interrupted, .before_waiting = wait.before_waiting};
-  if (!put.writer) put.writer.emplace(*put.session, put.sources, put.homes, put.options);
+  if (!put.writer) {
+    if (const Result<> valid = check_keys(put.options, put.homes.size()); !valid)
+      return std::vector(std::exchange(state_, {})->homes.size(), Result<Ref>(fail(valid.error())));
+    put.writer.emplace(*put.session, put.sources, put.homes, put.options);
+  }
   const Wait patience{.timeout = wait.timeout,
                       .ready = wait.ready,
                       .caller_watches_node = wait.caller_watches_node};
   auto results = put.writer->advance(wait.timeout ? &patience : nullptr);
-  if (results) state_.reset();
+  if (!results) return results;
+  Deadline deadline(put.options.wait);
+  attach_keys(put.session, put.options, *results, deadline);
+  state_.reset();
   return results;
 }
 

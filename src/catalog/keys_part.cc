@@ -1,0 +1,318 @@
+#include "catalog/keys_part.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "base/units.h"
+#include "catalog/shares_part.h"
+
+namespace plasmid::catalog {
+namespace {
+
+// A row has the records of this many neighbouring objects, since the storage pays by the row.
+constexpr std::uint64_t kKeysInRow = 32;
+constexpr std::size_t kKeysInStep = 4096;  // Of a sweep or a page.
+constexpr std::size_t kLargestKeyPage = 512 * kKiB;
+
+ObjectId row_of(const ObjectId& object) {
+  return {object.owner, object.number - (object.number % kKeysInRow)};
+}
+
+std::pair<ObjectId, ObjectId> bounds_of(OwnerId share, const NumberSet::Run& run) {
+  const auto first_in = [&](std::uint64_t word) {
+    return ObjectId{share, std::min(word, NumberSet::kWords - 1) * NumberSet::kWordBits};
+  };
+  return {first_in(run.first), first_in(run.end)};
+}
+
+std::vector<wire::ShareRun> runs_of_objects(std::span<const ObjectId> objects) {
+  std::map<OwnerId, std::vector<std::uint64_t>> by_share;
+  for (const ObjectId& object : objects) by_share[object.owner].push_back(object.number);
+  std::vector<wire::ShareRun> runs;
+  for (const auto& [share, numbers] : by_share) {
+    for (const NumberSet::Run& run : NumberSet::of(numbers).runs()) runs.push_back({share, run});
+  }
+  return runs;
+}
+
+Buffer key_page_of(Bytes records, bool has_more = false) {
+  Buffer reply;
+  wire::append(reply, wire::KeyPage{0, has_more}, records);
+  return reply;
+}
+
+}  // namespace
+
+// The shares are loaded by now. A row may still have keys that no longer exist.
+bool KeysPart::load(Table table, FieldReader& key, FieldReader& value) {
+  const ObjectId row{key.take<OwnerId>(), key.take<std::uint64_t>()};
+  const auto job = value.take<JobId>();
+  const auto count = value.take<std::uint8_t>();
+  if (table != Table::kKeys || row != row_of(row) || row.number >= wire::kFirstDoubt ||
+      job == JobId{} || count > kKeysInRow)
+    return false;
+  for (std::size_t i = 0; i < count; ++i) {
+    Record record{job,
+                  {{row.owner, row.number + (value.take<std::uint8_t>() % kKeysInRow)},
+                   value.take<std::uint64_t>(),
+                   value.take<std::uint64_t>(),
+                   value.take<Address>(),
+                   value.take<Address>(),
+                   RefKind::kOfJob,
+                   value.take<decltype(Ref::second)>()},
+                  value.take<KeyTag>(),
+                  value.take_list<std::string>()};
+    if (host_.shares().job_of_unfreed(record.ref.id) != job)
+      unswept_.emplace_back(record.ref.id, ObjectId{row.owner, record.ref.id.number + 1});
+    if (record.key.empty() || !records_.insert(std::move(record)).second) return false;
+  }
+  return true;
+}
+
+void KeysPart::write_rows() {
+  for (const ObjectId& row : std::exchange(changed_rows_, {})) write_row(row);
+}
+
+void KeysPart::write_row(const ObjectId& row) {
+  const Fields key = Fields().add(row.owner).add(row.number);
+  const auto first = by_object().lower_bound(row);
+  const auto end = by_object().lower_bound(ObjectId{row.owner, row.number + kKeysInRow});
+  if (first == end) return host_.erase(Table::kKeys, key);
+  Fields value;
+  value.add(first->job).add(static_cast<std::uint8_t>(std::distance(first, end)));
+  for (auto record = first; record != end; ++record) {
+    const Ref& ref = record->ref;
+    value.add(static_cast<std::uint8_t>(ref.id.number - row.number)).add(ref.size);
+    value.add(ref.checksum).add(ref.owner_node).add(ref.home).add(ref.second);
+    value.add(record->tag).add_list(record->key);
+  }
+  host_.put(Table::kKeys, key, value);
+}
+
+bool KeysPart::exists(const Record& record) const {
+  return unswept_.empty() || host_.shares().job_of_unfreed(record.ref.id) != JobId{};
+}
+
+const KeysPart::Record* KeysPart::find(const Name& name) const {
+  const auto found = records_.find(name);
+  return found != records_.end() && exists(*found) ? &*found : nullptr;
+}
+
+KeysPart::Records::iterator KeysPart::end_of_prefix(const Name& prefix) const {
+  return records_.upper_bound(prefix, [](const Name& start, const Name& name) {
+    return start < Name{name.first, name.second.substr(0, start.second.size())};
+  });
+}
+
+bool KeysPart::on_request(const Call& call, const wire::Message& request) {
+  const wire::Cases cases{
+      [&](const wire::In<wire::WriteKeys>& keys) { return write(call, keys); },
+      [&](const wire::In<wire::AskKeys>& question) { return ask(call, question); },
+      [&](const wire::In<wire::FreeUnnamed>& frees) { return free_unnamed(call, frees.items); },
+  };
+  return wire::Kinds<wire::WriteKeys, wire::AskKeys, wire::FreeUnnamed>::dispatch(request, cases);
+}
+
+bool KeysPart::can_name(JobId job, std::span<const wire::In<wire::KeyRecord>> records) {
+  Set<ObjectId> seen;
+  return std::ranges::all_of(records, [&](const wire::In<wire::KeyRecord>& record) {
+    const JobId of = host_.shares().job_of_unfreed(record.ref.id);
+    const auto named = by_object().find(record.ref.id);
+    return seen.insert(record.ref.id).second &&
+           (of == JobId{} || (of == job && (named == by_object().end() ||
+                                            named->key == wire::text_of(record.items))));
+  });
+}
+
+// A loser is not freed here. A repeat could not tell it from a winner that has been freed since.
+bool KeysPart::write(const Call& call, const wire::In<wire::WriteKeys>& request) {
+  const auto records = wire::key_records_in(request.items);
+  if (!records) return false;
+  SharesPart& shares = host_.shares();
+  if (shares.refuses_as_ended(call, request.job)) return true;
+  if (!can_name(request.job, *records)) {
+    host_.refuse(call, ErrorCode::kInvalidArgument,
+                 "a key names an object of its own job, and an object has at most one key");
+    return true;
+  }
+  std::vector<wire::Clash> clashes;
+  std::set<Question> concerned;
+  std::vector<ObjectId> named;
+  std::vector<ObjectId> replaced;
+  for (std::uint64_t index = 0; index < records->size(); ++index) {
+    const wire::In<wire::KeyRecord>& record = (*records)[index];
+    const Name name{request.job, wire::text_of(record.items)};
+    if (shares.job_of_unfreed(record.ref.id) == JobId{}) continue;
+    if (const auto first = records_.find(name); first != records_.end()) {
+      if (first->object() == record.ref.id) continue;
+      if (exists(*first) && first->object() != record.replaces) {
+        clashes.push_back({index, first->ref, first->tag});
+        continue;
+      }
+      replaced.push_back(first->object());
+      changed_rows_.insert(row_of(first->object()));
+      records_.erase(first);
+    }
+    records_.insert({request.job, record.ref, record.tag, std::string(name.second)});
+    named.push_back(record.ref.id);
+    changed_rows_.insert(row_of(record.ref.id));
+    find_questions_about(name, concerned);
+  }
+  shares.change(runs_of_objects(named), runs_of_objects(replaced));
+  write_rows();
+  host_.reply(call, wire::Clashes{}, clashes);
+  for (const Question& question : concerned) {
+    if (const auto reply = answer_to(question)) answer(questions_.find(question), *reply);
+  }
+  return true;
+}
+
+bool KeysPart::free_unnamed(const Call& call, std::span<const wire::ShareRun> runs) {
+  if (runs.size() > wire::kMostShareRuns ||
+      !std::ranges::all_of(runs, wire::is_of_objects, &wire::ShareRun::run)) {
+    return false;
+  }
+  std::vector<wire::ShareRun> unnamed;
+  for (const auto& [share, run] : runs) {
+    const auto [from, to] = bounds_of(share, run);
+    std::vector<std::uint64_t> named;
+    for (auto next = by_object().lower_bound(from);
+         next != by_object().end() && next->object() < to; ++next) {
+      named.push_back(next->ref.id.number);
+    }
+    for (const NumberSet::Run& part : NumberSet::of(named).lacking(run))
+      unnamed.push_back({share, part});
+  }
+  host_.shares().change({}, unnamed);
+  host_.reply(call, wire::SharesNoted{});
+  return true;
+}
+
+bool KeysPart::ask(const Call& call, const wire::In<wire::AskKeys>& request) {
+  using What = wire::AskKeys::What;
+  const Name name{request.job, wire::text_of(request.items)};
+  const bool counts = request.what == What::kAwaitCount || request.what == What::kCount;
+  if (name.second.size() > kLongestKey || request.what > What::kList ||
+      (request.what == What::kList && request.number > name.second.size()) ||
+      (counts && request.number == 0)) {
+    return false;
+  }
+  on_cancel(call);
+  if (host_.shares().refuses_as_ended(call, request.job)) return true;
+  Question question{request.job, std::string(name.second),
+                    counts ? request.number : 0};
+  const std::optional<Buffer> reply =
+      request.what == What::kList ? page_from(name, request.number) : answer_to(question);
+  if (reply || request.what == What::kFind) {
+    host_.send(call.session, call.tag, reply.value_or(key_page_of({})));
+    return true;
+  }
+  if (request.what == What::kCount) {
+    host_.refuse(call, ErrorCode::kTimeout, "there are too few keys so far");
+    return true;
+  }
+  const auto entry = questions_.try_emplace(std::move(question)).first;
+  entry->second.emplace(call.session, call.tag);
+  waiting_.emplace(CallId{call.session, call.tag}, entry);
+  return true;
+}
+
+Buffer KeysPart::page_from(const Name& first, std::size_t prefix_size) const {
+  Buffer records;
+  const auto end = end_of_prefix({first.first, first.second.substr(0, prefix_size)});
+  std::size_t seen = 0;
+  for (auto next = records_.lower_bound(first); next != end; ++next) {
+    const bool is_full = seen++ == kKeysInStep || records.size() >= kLargestKeyPage;
+    if (is_full || exists(*next))
+      wire::append(records, wire::KeyRecord{next->ref, next->tag}, next->key);
+    if (is_full) return key_page_of(records, true);
+  }
+  return key_page_of(records);
+}
+
+std::optional<Buffer> KeysPart::answer_to(const Question& question) const {
+  const Name name{question.job, question.text};
+  Buffer records;
+  if (question.count == 0) {
+    const Record* found = find(name);
+    if (found == nullptr) return std::nullopt;
+    wire::append(records, wire::KeyRecord{found->ref, found->tag}, found->key);
+    return key_page_of(records);
+  }
+  const auto end = end_of_prefix(name);
+  auto next = records_.lower_bound(name);
+  if (records_.rank(end) - records_.rank(next) < question.count) return std::nullopt;
+  std::uint64_t lacking = unswept_.empty() ? 0 : question.count;
+  for (; lacking > 0 && next != end; ++next) lacking -= exists(*next) ? 1 : 0;
+  return lacking == 0 ? std::optional(key_page_of(records)) : std::nullopt;
+}
+
+// Those whose text is the key or begins it. Going backwards, each text that is not says how much
+// shorter the next that is must be.
+void KeysPart::find_questions_about(Name name, std::set<Question>& found) const {
+  if (questions_.empty()) return;
+  Question bound{name.first, std::string(name.second), UINT64_MAX};
+  for (auto after = questions_.upper_bound(bound); after != questions_.begin();) {
+    const Question& question = (--after)->first;
+    if (question.job != name.first) return;
+    if (!bound.text.starts_with(question.text)) {
+      bound.text.erase(std::ranges::mismatch(bound.text, question.text).in1, bound.text.end());
+      after = questions_.upper_bound(bound);
+    } else if (question.count > 0 || question.text == name.second) {
+      found.insert(question);
+    }
+  }
+}
+
+KeysPart::Questions::iterator KeysPart::answer(Questions::iterator question, Bytes reply) {
+  for (const CallId& call : question->second) {
+    host_.send(call.first, call.second, reply);
+    waiting_.erase(call);
+  }
+  return questions_.erase(question);
+}
+
+void KeysPart::on_cancel(const Call& call) {
+  const auto waiter = waiting_.extract({call.session, call.tag});
+  if (!waiter) return;
+  waiter.mapped()->second.erase(waiter.key());
+  if (waiter.mapped()->second.empty()) questions_.erase(waiter.mapped());
+}
+
+void KeysPart::on_closed(const Call& last) {
+  auto next = waiting_.lower_bound({last.session, 0});
+  while (next != waiting_.end() && next->first.first == last.session)
+    on_cancel({last.session, (next++)->first.second});
+}
+
+void KeysPart::on_job_ended(JobId job) {
+  Buffer refusal;
+  wire::append(refusal, wire::CatalogRefusal{ErrorCode::kJobEnded},
+               std::string_view("the job has ended"));
+  auto next = questions_.lower_bound({job, {}, 0});
+  while (next != questions_.end() && next->first.job == job) next = answer(next, refusal);
+}
+
+void KeysPart::on_freed(OwnerId share, const NumberSet::Run& run) {
+  const auto bounds = bounds_of(share, run);
+  const auto first = by_object().lower_bound(bounds.first);
+  if (first != by_object().end() && first->object() < bounds.second) unswept_.push_back(bounds);
+}
+
+void KeysPart::flush() {
+  for (std::size_t seen = 0; seen < kKeysInStep && !unswept_.empty(); ++seen) {
+    auto& [from, to] = unswept_.front();
+    const auto next = by_object().lower_bound(from);
+    if (next == by_object().end() || next->object() >= to) {
+      unswept_.pop_front();
+      continue;
+    }
+    from.number = next->ref.id.number + 1;
+    if (exists(*next)) continue;
+    changed_rows_.insert(row_of(next->object()));
+    by_object().erase(next);
+  }
+  write_rows();
+}
+
+}  // namespace plasmid::catalog

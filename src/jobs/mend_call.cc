@@ -1,0 +1,162 @@
+#include "jobs/mend_call.h"
+
+#include <algorithm>
+
+#include "jobs/jobs.h"
+
+namespace plasmid::jobs {
+namespace {
+
+constexpr std::size_t kSpareTakers = 3;
+constexpr int kMostMendRetries = 3;
+
+}  // namespace
+
+bool MendCall::is_valid(Worker& worker, const wire::In<wire::Mend>& mend) {
+  return mend.items.size() <= wire::kMostItems &&
+         std::ranges::all_of(mend.items, [&](const wire::Mending& item) {
+           const Pin* viewed = worker.views().find(item.offset);
+           return viewed != nullptr && item.ref.is_of_job() && (*viewed)->is_whole() &&
+                  (*viewed)->matches(item.ref);
+         });
+}
+
+MendCall::MendCall(Worker& worker, wire::Tag tag, const wire::In<wire::Mend>& mend)
+    : Request(worker, tag), cluster_(worker.tools().jobs->cluster()), job_(mend.job) {
+  for (const wire::Mending& mending : mend.items) {
+    items_.push_back({mending.ref, *worker.views().find(mending.offset)});
+    choose_takers(items_.back(), mending.twin);
+  }
+}
+
+MendCall::~MendCall() {
+  if (!order_) return;
+  order_->on_done = [] {};
+  transfer_.pushes().cancel(*order_);
+  transfer_.pushes().abandon(*order_);
+}
+
+// The twin's holders have just shown that they answer, and have just been given its room back.
+void MendCall::choose_takers(Item& item, const Ref& twin) {
+  const std::size_t copies = std::max<std::size_t>(copies_of(twin.id.owner), 1);
+  const Ring& ring = cluster_.roster.ring();
+  item.takers = ring.line(twin.home, item.ref.id.number, copies + Ring::kPartners);
+  std::ranges::stable_partition(item.takers,
+                                [&](const Address& taker) { return twin.is_second(taker); });
+  item.takers.insert(item.takers.begin(), twin.home);
+  item.takers.resize(std::min(item.takers.size(), copies + kSpareTakers));
+  item.lacking = std::min(copies, item.takers.size());
+  item.spare = twin.has_second() ? 0 : item.lacking - 1;
+}
+
+// The description lets each holder learn that the object has been freed meanwhile, even if the
+// catalog has forgotten its whole share by then.
+void MendCall::start() {
+  Jobs& jobs = *worker_.tools().jobs;
+  for (Item& item : items_) {
+    const wire::JobInfo* living = jobs.ledger().living(job_);
+    if (living == nullptr) return reject({ErrorCode::kJobEnded, "the job has ended"});
+    wire::JobInfo job = *living;
+    job.has_named_copies = copies_of(item.ref.id.owner) != job.copies ? 1 : 0;
+    jobs.describe(wire::route_of(item.ref), job, cluster_.catalog.position());
+    jobs.frees().to_check().add(item.ref.id.owner);
+  }
+  flush();
+}
+
+// A reader's fetch of the object is left to end first, one way or the other.
+bool MendCall::has_copy_here(Item& item) {
+  const Address& self = context_.settings.self;
+  if (cluster_.shares.is_freed(item.ref.id)) {
+    item.outcome = {ErrorCode::kObjectFreed, Cause::kNone, self};
+  } else if (const Copy* here = store_.find(item.ref.id)) {
+    item.copy = here->is_visible() ? store_.pin(here->id) : Pin();
+    if (!item.copy && context_.now >= waits_until_)
+      item.outcome = {ErrorCode::kNodeUnreachable, Cause::kNoCopy, self};
+  } else if (store_.make_entries(1, HeapBudget::Use::kSaving)) {
+    cluster_.shares.learn(item.ref);
+    item.copy = store_.adopt(item.ref, item.source);
+    item.copy->mark_live_at(context_.now);
+    transfer_.leases().publish(item.copy, item.ref.owner_node, self);
+  } else {
+    item.outcome = {ErrorCode::kStoreFull, Cause::kNoRoom, self};
+  }
+  return item.copy && !item.outcome;
+}
+
+void MendCall::place() {
+  if (waits_until_ == kNever) waits_until_ = context_.now + (2 * context_.settings.timeout);
+  std::vector<PushOrder::Item> pushes;
+  for (std::size_t index = 0; index < items_.size(); ++index) {
+    Item& item = items_[index];
+    if (item.is_over() || !has_copy_here(item)) continue;
+    Ref from_here = item.ref;
+    from_here.home = context_.settings.self;
+    from_here.second = {};
+    for (const Address& taker : std::span(item.takers).first(item.lacking)) {
+      pushes.push_back({from_here, cluster_.peers.id_of(taker)});
+      ordered_.push_back(index);
+      cluster_.shares.describe_to(pushes.back().to, item.ref.id.owner);
+    }
+  }
+  if (pushes.empty()) return;
+  waits_until_ = kNever;
+  unlink();
+  const auto on_done = [this] { worker_.tools().deferred.push_back(*this); };
+  order_ = std::make_shared<PushOrder>(
+      PushOrder{std::move(pushes), on_done, wire::Keep::kReplica, context_.now});
+  transfer_.pushes().start(order_);
+}
+
+// A copy that turns out to be damaged is dropped, and the next try replaces it.
+void MendCall::on_placed(Item& item, const Address& taker, const Failure& failure) {
+  const bool is_of_source =
+      failure.code == ErrorCode::kObjectLost || failure.code == ErrorCode::kObjectCorrupt;
+  if (item.is_over() || (is_of_source && ++item.retries <= kMostMendRetries)) return;
+  std::erase(item.takers, taker);
+  if (failure && item.takers.size() >= item.lacking && failure.code != ErrorCode::kObjectFreed)
+    return;
+  if (!failure || (item.spare > 0 && failure.code != ErrorCode::kObjectFreed)) {
+    item.spare -= failure ? 1 : 0;
+    --item.lacking;
+  } else {
+    item.outcome = failure;
+  }
+}
+
+// One that has found an object lost says so to the next reader, until it hears of a copy.
+bool MendCall::must_wait_for_stewards() {
+  if (waits_until_ == kNever) waits_until_ = context_.now + context_.length_of(kGiveUpAfter);
+  return context_.now < waits_until_ &&
+         std::ranges::any_of(
+             items_,
+             [&](const Item& item) {
+               return !item.outcome && worker_.tools().jobs->has_unreported(item.ref.id.owner);
+             });
+}
+
+void MendCall::flush() {
+  if (const std::shared_ptr<PushOrder> done = std::exchange(order_, {})) {
+    for (std::size_t i = 0; i < ordered_.size(); ++i) {
+      const PushOrder::Item& push = done->items[i];
+      on_placed(items_[ordered_[i]], cluster_.peers.address(push.to), push.failure);
+    }
+    ordered_.clear();
+  }
+  if (!std::ranges::all_of(items_, &Item::is_over)) place();
+  if (order_) return;
+  if (!std::ranges::all_of(items_, &Item::is_over) || must_wait_for_stewards())
+    return enlist(worker_.tools().throttles, static_cast<Deferred&>(*this));
+  unlink();
+  std::vector<wire::Outcome> outcomes;
+  for (const Item& item : items_) outcomes.push_back({0, item.outcome});
+  reply<wire::Done>(outcomes);
+}
+
+Request::Pending MendCall::pending() const {
+  return {"put",
+          {WaitReason::Kind::kDestination, order_ ? order_->items.back().to : kSelf},
+          items_.size()};
+}
+
+}  // namespace plasmid::jobs

@@ -1,0 +1,117 @@
+// What is said about keys. A node passes its workers' questions on to the catalog as they are, and
+// the answers back. Either refuses with kJobEnded if the job is not a living one.
+#pragma once
+
+#include <optional>
+#include <string_view>
+#include <vector>
+
+#include "plasmid/keys.h"
+#include "wire/share_messages.h"
+
+namespace plasmid::wire {
+
+// Items: the key.
+struct KeyRecord {
+  static constexpr std::uint32_t kKind = 500;
+  using Item = char;
+  Ref ref;
+  KeyTag tag{};
+  ObjectId replaces{};
+};
+
+// Items: KeyRecords, which commit together. Answered by Clashes. A record whose object is freed
+// counts as written, so a repeat has no effect.
+//
+// The worker's request lasts until Cancel if there are clashes. Whenever it ends, the node has the
+// catalog free those of its objects that no key names.
+struct WriteKeys {
+  static constexpr std::uint32_t kKind = 501;
+  using Item = std::byte;
+  Tag tag;
+  JobId job;
+};
+
+inline constexpr std::size_t kMostKeyBytes = kLargestCatalogRequest - 64;  // Of those items.
+
+// The key of that record names another object.
+struct Clash {
+  std::uint64_t index;
+  Ref ref;
+  KeyTag tag;
+};
+
+struct Clashes {
+  static constexpr std::uint32_t kKind = 502;
+  using Item = Clash;
+  Tag tag;
+};
+
+// Items: text. Answered by a KeyPage.
+struct AskKeys {
+  static constexpr std::uint32_t kKind = 503;
+  using Item = char;
+  enum class What : std::uint64_t {
+    kFind,        // That key, or nothing.
+    kAwait,       // That key, once it exists.
+    kAwaitCount,  // Nothing, once `number` keys begin with the text.
+    kCount,       // Nothing, at once, or kTimeout if fewer do.
+    kList,        // The keys from the text on that begin with its first `number` bytes.
+  };
+
+  Tag tag;
+  JobId job;
+  What what;
+  std::uint64_t number = 0;
+};
+
+// Items: KeyRecords, in order.
+struct KeyPage {
+  static constexpr std::uint32_t kKind = 504;
+  using Item = std::byte;
+  Tag tag;
+  std::uint64_t has_more = 0;  // Not zero: the last record only says where the next page begins.
+};
+
+// A node to the catalog: FreeNumbers, but for the objects that a key names.
+struct FreeUnnamed {
+  static constexpr std::uint32_t kKind = 505;
+  using Item = ShareRun;
+};
+
+struct Mending {
+  std::uint64_t offset;  // Of the worker's view of `twin`.
+  Ref ref;               // What the key names.
+  Ref twin;              // A new object of the same bytes, whose holders are tried first.
+};
+
+// A worker to its node: "Save these objects again, from these bytes." Answered by Done.
+struct Mend {
+  static constexpr std::uint32_t kKind = 506;
+  using Item = Mending;
+  Tag tag;
+  JobId job;
+};
+
+using KeyCallKinds = Kinds<WriteKeys, AskKeys, Mend>;
+using KeyReplyKinds = Kinds<Clashes, KeyPage>;
+
+inline std::string_view text_of(std::span<const char> items) {
+  return {items.data(), items.size()};
+}
+
+// Nothing if one is malformed.
+inline std::optional<std::vector<In<KeyRecord>>> key_records_in(Bytes messages) {
+  std::vector<In<KeyRecord>> records;
+  while (const auto message = take_message(messages)) {
+    const auto record = message->as<KeyRecord>();
+    if (!record || record->items.empty() || record->items.size() > kLongestKey ||
+        !record->ref.is_of_job() || record->ref.id.number >= kFirstDoubt) {
+      return std::nullopt;
+    }
+    records.push_back(*record);
+  }
+  return messages.empty() ? std::optional(std::move(records)) : std::nullopt;
+}
+
+}  // namespace plasmid::wire
