@@ -230,7 +230,7 @@ Number queue_method(Queue& queue, Arguments... arguments) {
 }
 
 void bind_queued_writes(nb::class_<Queue>& queue) {
-  // PutOptions in plasmid/client.h says what these gain, why they are off and when to use them.
+  // PutOptions in plasmid/options.h says what these gain, why they are off and when to use them.
   const auto copies = "copies"_a = 1;
   const auto detached = "detached"_a = false;
   const auto job = "job"_a = nb::none();

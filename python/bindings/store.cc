@@ -273,7 +273,7 @@ class Store {
 auto timeout_argument() { return "timeout"_a = nb::none(); }
 
 void bind_writing(nb::class_<Store>& store) {
-  // PutOptions in plasmid/client.h says what these gain, why they are off and when to use them.
+  // PutOptions in plasmid/options.h says what these gain, why they are off and when to use them.
   const auto copies = "copies"_a = 1;
   const auto detached = "detached"_a = false;
   const auto job = "job"_a = nb::none();

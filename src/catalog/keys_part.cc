@@ -199,8 +199,7 @@ bool KeysPart::ask(const Call& call, const wire::In<wire::AskKeys>& request) {
   }
   on_cancel(call);
   if (host_.shares().refuses_as_ended(call, request.job)) return true;
-  Question question{request.job, std::string(name.second),
-                    counts ? request.number : 0};
+  Question question{request.job, std::string(name.second), counts ? request.number : 0};
   const std::optional<Buffer> reply =
       request.what == What::kList ? page_from(name, request.number) : answer_to(question);
   if (reply || request.what == What::kFind) {

@@ -229,7 +229,8 @@ Result<KeysFound> ask_about_keys(Session& session, const wire::AskKeys& ask, std
 }
 
 // With a timeout of zero it only looks, for as long as that takes.
-Result<KeysFound> await_keys(Session& session, wire::AskKeys ask, std::string_view text, Wait wait) {
+Result<KeysFound> await_keys(Session& session, wire::AskKeys ask, std::string_view text,
+                             Wait wait) {
   if (wait.timeout && *wait.timeout <= Duration::zero()) {
     wait.timeout.reset();
     ask.what = ask.what == What::kAwait ? What::kFind : What::kCount;

@@ -386,25 +386,6 @@ class BatchWriter {
   bool must_start_again_ = false;
 };
 
-// Returns nothing if the node declines. The caller then uses Allocate and Seal, which can wait for
-// memory, and whose errors say who holds it.
-std::optional<Result<Ref>> put_in_one_trip(Session& session, Bytes buffer, const Wait& wait) {
-  // No payload is queued for a node that is not reading.
-  if (session.is_inherited() || session.has_unsent()) return std::nullopt;
-  Deadline deadline(wait);
-  const Buffer still(buffer.begin(), buffer.end());  // Another thread may be changing the buffer.
-  Ref ref{.size = still.size(), .checksum = checksum_of(still), .home = session.address()};
-  session.issue(std::span(&ref, 1));
-  Call call(session);
-  call.mark_local();
-  call.send(wire::Put{0, ref}, still);
-  const auto outcomes = call.wait_for<wire::Done>(deadline, std::nullopt);
-  if (outcomes && !outcomes->empty() && !outcomes->front().failure) return ref;
-  session.abandon(std::span(&ref.id.number, 1));
-  if (outcomes) return std::nullopt;
-  return fail(outcomes.error());
-}
-
 std::vector<Result<Ref>> save_objects(const std::shared_ptr<Session>& session, Sources sources,
                                       std::span<const Address> homes, const PutOptions& options) {
   if (const Result<> valid = check_keys(options, homes.size()); !valid)
@@ -436,14 +417,6 @@ std::vector<Result<Ref>> Client::scatter(std::span<const Bytes> buffers,
 std::vector<Result<Ref>> Client::put_many(std::span<const Bytes> buffers,
                                           const PutOptions& options) {
   return scatter(buffers, std::vector(buffers.size(), state_->session->address()), options);
-}
-
-Result<Ref> Client::put(Bytes buffer, const PutOptions& options) {
-  if (buffer.size() <= wire::Put::kLargest && options.copies == 1 && !options.key &&
-      options.keys.empty() && !Saving::of(options).is_in_job()) {
-    if (auto result = put_in_one_trip(*state_->session, buffer, options.wait)) return *result;
-  }
-  return std::move(put_many(std::span(&buffer, 1), options).front());
 }
 
 Result<Ref> Client::put_joined(std::span<const Bytes> parts, const PutOptions& options) {
