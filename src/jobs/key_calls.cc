@@ -1,6 +1,25 @@
 #include "jobs/key_calls.h"
 
-#include "jobs/jobs.h"
+#include "jobs/mend_call.h"
+#include "requests/worker_start.h"
+
+namespace plasmid {
+
+bool Worker::on_key_request(const wire::Message& message) {
+  const wire::Cases cases{
+      [&](const wire::In<wire::AskKeys>& ask) { return start<jobs::AskKeysCall>(ask.tag, ask); },
+      [&](const wire::In<wire::WriteKeys>& write) {
+        const auto records = wire::key_records_in(write.items);
+        return records && start<jobs::WriteKeysCall>(write.tag, write, *records);
+      },
+      [&](const wire::In<wire::Mend>& mend) {
+        return jobs::MendCall::is_valid(*this, mend) && start<jobs::MendCall>(mend.tag, mend);
+      },
+  };
+  return wire::KeyCallKinds::dispatch(message, cases);
+}
+
+}  // namespace plasmid
 
 namespace plasmid::jobs {
 

@@ -3,9 +3,7 @@
 #include <algorithm>
 
 #include "jobs/jobs.h"
-#include "jobs/key_calls.h"
 #include "jobs/list_calls.h"
-#include "jobs/mend_call.h"
 #include "requests/get/gather.h"
 #include "requests/get/range_read.h"
 #include "requests/get/spilled_read.h"
@@ -17,17 +15,12 @@
 #include "requests/put/push_request.h"
 #include "requests/put/scatter.h"
 #include "requests/store_full.h"
+#include "requests/worker_start.h"
 
 namespace plasmid {
 namespace {
 
 constexpr std::uint64_t kFreesAlwaysTaken = 16 * kKiB;  // Of one worker's backlog.
-
-// A stream that was refused comes again in parts, which must not be refused for the same reason.
-std::uint32_t account_of(const wire::Message& request) {
-  const auto stream = request.as<wire::Stream>();
-  return stream && stream->verify != 0 ? wire::Next::kKind : request.kind;
-}
 
 }  // namespace
 
@@ -64,29 +57,6 @@ bool Worker::take_heap_or_refuse(const wire::Message& request, wire::Tag tag, st
                wire::Rejected{tag, static_cast<std::uint32_t>(error.code), is_passing ? 1U : 0U},
                error.message);
   return false;
-}
-
-template <class Kind, class... Arguments>
-bool Worker::start(wire::Tag tag, Arguments&&... arguments) {
-  if (requests_.contains(tag)) return false;
-  // backlog_of() assumes three bytes of state for each byte of the request. A stream keeps only its
-  // refs.
-  const std::uint64_t bytes =
-      wire::backlog_of(handling_.body.size() / (std::is_same_v<Kind, StreamRequest> ? 3 : 1));
-  if (!take_heap_or_refuse(handling_, tag, bytes)) return true;
-  auto made = std::make_unique<Kind>(*this, tag, std::forward<Arguments>(arguments)...);
-  Request& request = *requests_.emplace(tag, std::move(made)).first->second;
-  std::uint64_t& backlog = backlogs_[account_of(handling_)];
-  if (const std::optional<Error> objection =
-          backlog >= wire::kMostBacklog ? too_much_pending(tools_, backlog) : request.objection()) {
-    request.reject(*objection);
-    return true;
-  }
-  request.charge(backlog, bytes);
-  request.meter(tools_.meters, handling_);
-  request.uses = tools_.jobs->orphans().on_request(id_, handling_);
-  request.start();
-  return true;
 }
 
 bool Worker::on_request(const wire::Message& message) {
@@ -186,20 +156,6 @@ bool Worker::on_job_request(const wire::Message& message) {
       },
   };
   return wire::JobCallKinds::dispatch(message, cases);
-}
-
-bool Worker::on_key_request(const wire::Message& message) {
-  const wire::Cases cases{
-      [&](const wire::In<wire::AskKeys>& ask) { return start<jobs::AskKeysCall>(ask.tag, ask); },
-      [&](const wire::In<wire::WriteKeys>& write) {
-        const auto records = wire::key_records_in(write.items);
-        return records && start<jobs::WriteKeysCall>(write.tag, write, *records);
-      },
-      [&](const wire::In<wire::Mend>& mend) {
-        return jobs::MendCall::is_valid(*this, mend) && start<jobs::MendCall>(mend.tag, mend);
-      },
-  };
-  return wire::KeyCallKinds::dispatch(message, cases);
 }
 
 bool Worker::start_push(wire::Tag tag, std::span<const Ref> refs, PeerId to, wire::Keep keep,

@@ -82,7 +82,8 @@ def test_repeated_puts_leave_no_surplus(start_cluster):
     job = stores[0].job("cohort")
     (ref,) = {store.put(bytes(MIB), job=job, key="k") for store in stores}
     wait_until(
-        lambda: sum(store.stats()["store_primary_bytes"] for store in stores) < 3 * MIB, "two are left"
+        lambda: sum(store.stats()["store_primary_bytes"] for store in stores) < 3 * MIB,
+        "two are left",
     )
     stores[4].free(ref)
     wait_until_empty(*stores)

@@ -254,12 +254,23 @@ const Table kOfCatalog{
     {439, {0, 1}},    // Removed
 };
 
+const Table kOfKeys{
+    {500, {104, 1}},   // KeyRecord
+    {501, {16, 1}},    // WriteKeys
+    {502, {8, 96}},    // Clashes
+    {503, {32, 1}},    // AskKeys
+    {504, {16, 1}},    // KeyPage
+    {505, {0, 32}},    // FreeUnnamed
+    {506, {16, 152}},  // Mend
+};
+
 TEST(Messages, EachKindHasOneStructOfAPinnedSize) {
   Table pinned = kOfNodes;
   pinned.insert(kOfOwners.begin(), kOfOwners.end());
   pinned.insert(kOfWorkers.begin(), kOfWorkers.end());
   pinned.insert(kOfJobs.begin(), kOfJobs.end());
   pinned.insert(kOfDatasets.begin(), kOfDatasets.end());
+  pinned.insert(kOfKeys.begin(), kOfKeys.end());
   pinned.insert(kOfCatalog.begin(), kOfCatalog.end());
   EXPECT_THAT(sizes_by_kind(AllKinds{}), testing::ContainerEq(pinned));
 }
