@@ -79,9 +79,7 @@ class Ref:
     @property
     def size(self) -> int: ...
     @property
-    def id(self) -> str:
-        """Text that no other object has. Error messages name the object by it."""
-
+    def id(self) -> str: ...
     @property
     def home(self) -> str: ...
     @property
@@ -373,6 +371,8 @@ class Store:
         An array must be in C order. put_value takes any, and keeps its shape and type.
         With `copies`, it is saved on that many nodes, and copied again when one is lost.
         With `job`, or if `detached`, it outlives this connection, its node and any scope.
+        With `key`, lookup finds it in that job. If the key exists, the same bytes give its ref
+        and make up its copies, and other bytes raise KeyExists.
         """
 
     def put_many(
@@ -474,6 +474,7 @@ class Store:
 
         Only those bytes are moved. It fails as get_many does.
         """
+
     def get_many(
         self, refs: Iterable[Ref], timeout: float | None = None, *, verify: bool = True
     ) -> list[memoryview]:

@@ -54,6 +54,7 @@ def test_a_founder_that_lives_lists_a_mended_object_again(start_cluster):
     buffers, keys = [pattern(i, 100) for i in range(3000)], [str(i) for i in range(3000)]
     refs = store.scatter(buffers, names[1:2] * 3000, job=job, keys=keys)
     cluster.nodes[1].kill()
+    wait_until(lambda: store.jobs()[0].lost == 3000, "the loss is noticed")
     with pytest.raises(plasmid.ObjectLost):
         store.refs(job)
     assert store.scatter(buffers, names[2:] * 3000, job=job, keys=keys) == refs
