@@ -5,7 +5,6 @@ with which an independent review first showed the bug. The README's [known issue
 [the cost of all the fixes together](../runs/cost-of-1.1.md) was measured separately.
 
 ## Still open
-- [A dataset can keep two primaries after its writer's death](datasets-surplus-after-a-writers-death.md)
 - [A few of the simulator's seeds in 10,000 fail](jobs-rare-seeds-fail.md)
 - [Single puts can take the room that their readers need](store-single-puts-book-nothing.md)
 - [Every reader retains a dataset whose primary no node can take](datasets-every-reader-retains.md)
@@ -100,6 +99,7 @@ These have no fix, and are in the [failure model](../../docs/guarantees.md#failu
 
 ### Jobs and frees
 - [A free of another cluster's ref returns, and frees nothing](jobs-free-of-another-clusters-ref.md)
+- [A dataset can keep two primaries after its writer's death](datasets-surplus-after-a-writers-death.md)
 - [In full heaps, too few objects are counted as short of copies](jobs-full-heaps-count-too-few.md)
 - [A free that raced its job's end waited for a steward that had resigned](jobs-free-outwaited-its-steward.md)
 - [A freed object came back if all that heard of its free ended together](jobs-free-dies-with-its-recorders.md)

@@ -283,12 +283,12 @@ bool Steward::pass_on(const wire::Message& message) {
   if (const auto answer = message.as<wire::Replicated>(); answer && commits_.holds_back(*answer))
     return true;
   if (const auto demote = message.as<wire::Demote>()) {
-    // The steward for which this node acts would only replace those copies again.
-    if (share_.unreached != kSelf && demote->route.node != cluster_.context.settings.self)
-      return true;
     hinted_.insert(demote->route.node);
     hint_again_at_ =
         std::min(hint_again_at_, cluster_.context.now + (2 * cluster_.context.settings.timeout));
+    // The steward for which this node acts would only replace those copies again.
+    if (share_.unreached != kSelf && demote->route.node != cluster_.context.settings.self)
+      return true;
   }
   auto place = message.as<wire::Place>();
   if (!place) return worker.on_message(message);

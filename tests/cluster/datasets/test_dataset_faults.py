@@ -152,12 +152,7 @@ def test_a_cached_copy_is_promoted_when_the_only_primary_dies(cluster, here, the
     wait_until(lambda: any(at.stats()["dataset_primaries"] for at in (there, third)), "it is saved")
 
 
-KEEPS_A_SURPLUS = pytest.mark.xfail(
-    reason="journal/bugs/datasets-surplus-after-a-writers-death.md", raises=AssertionError
-)
-
-
-@pytest.mark.parametrize("age", [pytest.param(0, marks=KEEPS_A_SURPLUS), 3 * TIMEOUT])
+@pytest.mark.parametrize("age", [0, 3 * TIMEOUT])
 def test_one_of_the_promoted_copies_stays_once_the_primary_is_down(start_cluster, directory, age):
     cluster = start_cluster(3, timeout=TIMEOUT)
     here, there, third = map(cluster.connect, range(3))
