@@ -46,7 +46,7 @@ Homes homes_by_key(std::span<const Ref> refs) {
 }
 
 // A put that no member has described may have been freed, or be new, or have moved meanwhile.
-Result<> seek(Session& session, Homes& unseen, InfoByKey& by_key, Deadline& deadline) {
+Result<> seek(Session& session, Homes& unseen, InfoByKey& by_key, Deadline& deadline, Time began) {
   constexpr int kMostTries = 2;
   for (int tries = 0; !unseen.empty(); ++tries) {
     const Result<JobListing> saved = list_job(session, wire::kDatasetJob, deadline, true);
@@ -54,7 +54,8 @@ Result<> seek(Session& session, Homes& unseen, InfoByKey& by_key, Deadline& dead
     const Homes unfreed = homes_by_key(saved->refs);
     if (saved->is_whole())
       std::erase_if(unseen, [&](const auto& entry) { return !unfreed.contains(entry.first); });
-    if (unseen.empty() || tries == kMostTries) break;
+    const bool is_late = os::now() - began > ticks_length(session.timeout(), kGiveUpAfter);
+    if (unseen.empty() || tries == kMostTries || is_late) break;
     InfoByKey again;
     Call call(session);
     call.send(wire::ListDatasets{.is_hasty = 1});
@@ -76,6 +77,7 @@ std::vector<DatasetInfo> values_of(InfoByKey& by_key) {
 
 Result<std::vector<DatasetInfo>> Client::datasets(const Wait& wait) {
   Session& session = *state_->session;
+  const Time began = os::now();
   Deadline deadline(wait);
   Call call(session);
   call.send(wire::ListDatasets{});
@@ -94,7 +96,7 @@ Result<std::vector<DatasetInfo>> Client::datasets(const Wait& wait) {
   }
   std::erase_if(unseen, [&](const auto& entry) { return by_key.contains(entry.first); });
   if (!saved->gap) {
-    const Result<> sought = seek(session, unseen, by_key, deadline);
+    const Result<> sought = seek(session, unseen, by_key, deadline, began);
     if (!sought) return fail(sought.error());
     const auto homes = std::views::values(unseen);
     saved->gap = wire::Gap::without({homes.begin(), homes.end()});
