@@ -1,7 +1,7 @@
 # Bugs found since version 1.0
 
 Each entry says how a bug showed, what caused it, how it was fixed, which test shows it and what the fix cost. An entry's *reproducer* is the script
-with which an independent review first showed the bug. The README's [known issues](../../README.md#known-issues) rank the open ones, and
+with which an independent review first showed the bug. The [known issues](../../docs/known-issues.md) rank the open ones, and
 [the cost of all the fixes together](../runs/cost-of-1.1.md) was measured separately.
 
 ## Still open

@@ -137,7 +137,7 @@ def section_of(document: str, heading: str) -> str:
 
 
 def test_the_known_issues_are_the_open_bugs():
-    issues = section_of("README.md", "Known issues")
+    issues = (ROOT / "docs/known-issues.md").read_text()
     assert sorted(re.findall(r"journal/bugs/([\w-]+\.md)", issues)) == open_bugs()
     index = section_of("journal/bugs/README.md", "Still open")
     assert sorted(re.findall(r"([\w-]+\.md)\)", index)) == open_bugs()
