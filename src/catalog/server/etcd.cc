@@ -82,9 +82,8 @@ class Etcd final : public Storage {
   std::uint64_t rows() const override { return rows_.size(); }
 
   Result<Rows> load() override {
-    const Time asked_at = os::now();
     const Result<std::string> leader = read_leader();
-    if (!leader || os::now() - asked_at > tick_) looks_ = 0;
+    if (!leader) looks_ = 0;
     if (!leader) return fail(leader.error());
     if (leader->empty()) {
       return refuse(
