@@ -52,10 +52,11 @@ file(GLOB catalog_sources CONFIGURE_DEPENDS src/catalog/*.cc)  # Without its ser
 target_sources(plasmid_core PRIVATE ${catalog_sources})
 plasmid_group_by_folder(plasmid_core)
 plasmid_layer(os LINKS plasmid::base Threads::Threads)
+plasmid_layer(secure LINKS plasmid::wire OpenSSL::Crypto ipsec_mb)
 plasmid_layer(node FOLDERS node datasets/node
-                   LINKS plasmid::core plasmid::os OpenSSL::SSL ${spdlog_library}
+                   LINKS plasmid::core plasmid::os plasmid::secure ${spdlog_library}
                          nlohmann_json::nlohmann_json)
-plasmid_layer(catalog_server FOLDERS catalog/server LINKS plasmid::node SQLite::SQLite3)
+plasmid_layer(catalog_server FOLDERS catalog/server LINKS plasmid::node SQLite::SQLite3 OpenSSL::SSL)
 # Beast and Asio are slow to compile.
 set_source_files_properties(src/catalog/server/etcd_client.cc PROPERTIES SKIP_UNITY_BUILD_INCLUSION ON)
 # It needs libcurl's headers, but loads the library itself: see src/s3/http.h.

@@ -21,9 +21,6 @@ JOBS ?= $(shell awk -v n=$$(nproc) '/^MemTotal/ { m = int($$2 / 2e6); print m < 
                     /proc/meminfo)
 # A cluster test runs several processes, so on a large machine each test gets two cores.
 TESTS_AT_ONCE ?= $(shell echo $$(($(JOBS) <= 8 ? $(JOBS) : $(JOBS) < 16 ? 8 : $(JOBS) / 2)))
-# Debian 13's OpenSSL uses VAES with AVX-512, and Debian 12's does not. See journal/encryption.md.
-OPENSSL ?= $(shell grep -qs bookworm /etc/os-release && grep -qs 'avx512f.* vaes' /proc/cpuinfo \
-                       && echo fetched || echo system)
 BUILD := build/release
 DIST := dist
 BIN := .venv/bin
@@ -65,11 +62,9 @@ docs: needs-docs all
 # The build's tools are pure Python, so any version borrows those of .venv, and all share one build.
 wheel: needs-wheel
 	@rm -f build/wheel/*.whl
-	@tools/fetch_openssl.sh build/wheel/openssl
 	CMAKE_BUILD_PARALLEL_LEVEL=$(JOBS) PYTHONPATH=$$(echo "$(CURDIR)"/.venv/lib/*/site-packages) \
 	    $(PYTHON) -m build --quiet --quiet --wheel --no-isolation --outdir build/wheel \
-	    -Cbuild-dir=build/wheel -Ccmake.toolchain-file="$(CURDIR)"/cmake/wheel/Manylinux.cmake \
-	    -Ccmake.define.PLASMID_OPENSSL="$(CURDIR)"/build/wheel/openssl
+	    -Cbuild-dir=build/wheel -Ccmake.toolchain-file="$(CURDIR)"/cmake/wheel/Manylinux.cmake
 	PATH="$(CURDIR)/$(BIN):$$PATH" auditwheel repair --only-plat --plat manylinux_2_28_$$(uname -m) \
 	    --wheel-dir $(DIST) build/wheel/*.whl
 
@@ -176,10 +171,7 @@ build-fuzzers: needs-test
 	@cmake --build build/fuzz --parallel $(JOBS) --target fuzzers
 
 $(BUILD)/configured: CMakePresets.json
-	@[ $(OPENSSL) = system ] || tools/fetch_openssl.sh $(BUILD)/openssl || \
-	    echo "Using the system's OpenSSL, which encrypts more slowly."
-	cmake --preset release -DPLASMID_PYTHON=ON -DPython_EXECUTABLE="$(CURDIR)"/$(BIN)/python \
-	    -DPLASMID_OPENSSL="$$(realpath --quiet --canonicalize-existing $(BUILD)/openssl)"
+	cmake --preset release -DPLASMID_PYTHON=ON -DPython_EXECUTABLE="$(CURDIR)"/$(BIN)/python
 	@touch $@
 
 $(BUILD)/configured-tests: $(BUILD)/configured

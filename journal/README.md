@@ -115,7 +115,8 @@ Now [a small catalog](catalog.md) records the members, the jobs and what they sa
 | [Workers speak to S3 through the machine's own libcurl](s3.md) | Stands |
 | [The wheel is linked statically for glibc 2.28, with Zig as its compiler](wheels.md) | Stands |
 | [One node surveys the cluster through the others' ordinary ports](operations.md) | Stands |
-| [TLS follows the existing handshake, and a secret changes in three reloads](encryption.md) | Stands |
+| [TLS follows the existing handshake, and a secret changes in three reloads](tls.md) | Partly: Noise has replaced TLS |
+| [Nodes shake hands with Noise, and seal their own records](encryption.md) | Stands |
 | [A node joins through any member, and only a silent node can be removed](joining.md) | Replaced by [the catalog](members-in-the-catalog.md) |
 
 ### Measuring

@@ -143,7 +143,7 @@ Then 32 cores of a Zen 3, with `rack --scale 0.5`. **Its host was busy during th
 | As it was | 1.23, 1.21 | 36.8, 38.3 | 1.21 | 2.84 | 2.11 |
 | `SO_RCVLOWAT` on the usual link | 1.18 | 37.5 | 1.70 | 2.40 | 2.11 |
 | **Stripes from 4.2 Gbit/s** | 1.20 | 35.5 | 1.22 | 2.29 | 1.67 |
-| [Fewer allocations](encryption.md#the-newer-openssl-in-a-build-from-source) and empty reads in TLS; for plain traffic, as it was | 1.13 | 37.5 | 1.20 | 2.39 | 1.86 |
+| [Fewer allocations](tls.md#the-newer-openssl-in-a-build-from-source) and empty reads in TLS; for plain traffic, as it was | 1.13 | 37.5 | 1.20 | 2.39 | 1.86 |
 | All three | 1.11 | 35.7 | 1.20 | 2.17 | 1.60 |
 | All three, and threads at 95% | 1.11 | 35.0 | 1.22 | 2.33 | 1.63 |
 | All three, and 100 spins | 1.11 | 35.2 | 1.39 | 3.01 | 1.70 |

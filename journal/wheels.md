@@ -36,7 +36,7 @@ The wheel also ran a small encrypted cluster as `nobody`, in a minimal Debian 12
 that the binaries need. The wheel has not been run on a machine with glibc 2.28.
 
 ## A newer OpenSSL
-2027-01-08. Debian 12's OpenSSL 3.0 has no AES-GCM for VAES, and encryption is now the default. The wheel takes the static archives of 3.5 from Debian 13 instead.
+2027-01-08. **Replaced** by [ipsec-mb](encryption.md#the-cipher), which is fetched in the same way. Debian 12's OpenSSL 3.0 has no AES-GCM for VAES, and encryption is now the default. The wheel takes the static archives of 3.5 from Debian 13 instead.
 This change alone, before TLS records were batched, for an encrypted get of 1 GB between two nodes on loopback, in interleaved runs on a busy machine:
 
 | Node | GB/s | CPU s/GB, both nodes |

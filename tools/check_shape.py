@@ -21,7 +21,7 @@ PURE_LAYERS = (
     "datasets/core",
 )
 IMPURE_HEADER = re.compile(r"sys/.*|netinet/.*|unistd\.h|fcntl\.h|thread|mutex|fstream|sodium\.h")
-NODE_LAYERS = ("datasets/node", "node", "catalog/server")
+NODE_LAYERS = ("secure", "datasets/node", "node", "catalog/server")
 CLIENT_LAYERS = ("client", "s3", "datasets/client")
 
 # A layer is a folder of src/, less the folders in it that are layers too. It includes only itself

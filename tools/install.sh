@@ -13,7 +13,7 @@ build_packages=(
   ca-certificates cmake g++ iproute2 ninja-build pkgconf python3-dev python3-venv
   libboost1.81-dev libcli11-dev libexpected-dev libfmt-dev libsodium-dev libspdlog-dev libxxhash-dev
   libcurl4-openssl-dev
-  libssl-dev libtomlplusplus-dev nlohmann-json3-dev debian-archive-keyring libzstd-dev zlib1g-dev
+  libssl-dev libtomlplusplus-dev nlohmann-json3-dev debian-archive-keyring
   libsqlite3-dev
 )
 test_packages=(

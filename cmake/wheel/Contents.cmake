@@ -16,13 +16,11 @@ function(ship_licence name file)
 endfunction()
 
 foreach(library libboost1.81 libcli11 libexpected libfmt libsodium libspdlog libtomlplusplus
-                libcurl4-openssl libsqlite3 libxxhash nlohmann-json3)
+                libcurl4-openssl libsqlite3 libssl libxxhash nlohmann-json3)
   ship_licence(${library} /usr/share/doc/${library}-dev/copyright)
 endforeach()
-ship_licence(libssl ${PLASMID_OPENSSL}/usr/share/doc/libssl-dev/copyright)
-if(PLASMID_OPENSSL)
-  ship_licence(zlib1g /usr/share/doc/zlib1g-dev/copyright)
-  ship_licence(libzstd /usr/share/doc/libzstd-dev/copyright)
+if(ipsec_mb_is_new)
+  ship_licence(libipsec-mb ${ipsec_mb_headers}/../share/doc/libipsec-mb-dev/copyright)
 endif()
 foreach(text Apache-2.0 CC0-1.0)  # Debian's files refer to these instead of quoting them.
   ship_licence(${text} /usr/share/common-licenses/${text})

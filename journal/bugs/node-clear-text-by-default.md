@@ -7,7 +7,7 @@ Status: fixed.
 **Cause.** `--encrypt` was off by default, and the worker never asked whether its node had it. A sentence in the manual was the only guard.
 
 **Fix.** A node that listens or is named beyond loopback encrypts unless it has `--no-encrypt`. A worker whose Dask uses TLS leaves a node that does not encrypt unused, and says so. It asks again whenever the node has restarted.
-Its own node's setting is enough, since nodes that differ refuse each other. [The decision](../encryption.md#the-default) has the alternatives.
+Its own node's setting is enough, since nodes that differ refuse each other. [The decision](../tls.md#the-default) has the alternatives.
 
 An independent attempt tried 22 forms of the flag and the file, and Dask with mixed nodes, nannies, `replicate` and restarts. It found nothing.
 

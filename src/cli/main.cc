@@ -192,7 +192,7 @@ void add_secrets(CLI::App& app, NodeOptions& options) {
              "The cluster's secrets, one on each line; required beyond loopback")
       ->type_name("FILE");
   app.add_flag("--encrypt,!--no-encrypt")
-      ->description("TLS between nodes, on all or none (default: on, unless on loopback)")
+      ->description("Encryption between nodes, on all or none (default: on, unless on loopback)")
       ->take_last();
 }
 

@@ -308,6 +308,7 @@ void announce(const NodeOptions& options, const Resources& resources) {
              {"socket", options.socket},
              {"http", resources.http_name},
              {"encrypt", resources.keyring.encrypts ? "yes" : "no"},
+             {"aes", std::string(secure::Gcm::name(*secure::Gcm::fastest()))},
              {"version", PLASMID_VERSION}});
   log::flush();
 }

@@ -33,15 +33,15 @@ struct NodeOptions {
   std::string group;
   // Keeps out peers that do not know the secret (its cost alone was not measured). Off so that a
   // cluster on loopback needs no set-up. Turn it on for any other address, which requires it. See
-  // journal/encryption.md.
+  // journal/tls.md.
   std::string secret_file;
   // The catalogs, or members that pass on their addresses (journal/members-in-the-catalog.md has
   // the times). Off so that one node needs no set-up. Turn it on for every node of a cluster.
   std::vector<std::string> join;
-  // TLS between nodes: nobody on the path can read or alter payload or refs. Unless it is given, it
+  // Nobody on the path can read or alter payload or refs. Unless it is given, it
   // is on for a node that listens, or is named, beyond loopback. On loopback it is off, since only
-  // root can overhear that, and TLS doubles the CPU time of a transfer. Turn it on there for a Dask
-  // cluster that uses TLS, or behind a tunnel. See journal/encryption.md.
+  // root can overhear that, and it adds to the CPU time of a transfer. Turn it on there for a Dask
+  // cluster that uses TLS, or behind a tunnel. See journal/tls.md.
   std::optional<bool> encrypt;
   // Lets a full store move primaries to disk instead of refusing puts: 640 MiB went through a store
   // of 128 MiB at 301 to 525 MiB/s. Off because only the operator knows a disk that is local and

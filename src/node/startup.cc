@@ -21,6 +21,7 @@
 #include "os/tcp.h"
 #include "os/unix_socket.h"
 #include "os/wall_clock.h"
+#include "secure/gcm.h"
 #include "transfer/flow/budget.h"
 
 namespace plasmid {
@@ -114,9 +115,12 @@ Result<> protect(const NodeOptions& options, const status::Member& address, Reso
         "node the same --secret-file (umask 077; head -c 32 /dev/urandom | base64 >secret)",
         address.name);
   }
-  if (!options.encrypt.value_or(is_exposed)) return {};
-  resources.keyring.encrypts = resources.settings.encrypts = true;
-  return Tls::check_available();
+  if (options.encrypt.value_or(is_exposed))
+    resources.keyring.encrypts = resources.settings.encrypts = true;
+  if (secure::Gcm::fastest()) return {};
+  return fail(ErrorCode::kSystem,
+              "cannot shake hands with other nodes; this machine's openssl.cnf, or the file in "
+              "OPENSSL_CONF, must allow AES-256-GCM");
 }
 
 Result<> take_name(const NodeOptions& options, const status::Member& listen, Resources& resources) {

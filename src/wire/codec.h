@@ -19,8 +19,10 @@ namespace plasmid::wire {
 
 static_assert(std::endian::native == std::endian::little);
 
-// Peers and workers of any other version are refused.
-inline constexpr std::uint32_t kProtocolVersion = 35;
+// Workers of any other version are refused. So are peers, unless the later of the two still speaks
+// the earlier one's.
+inline constexpr std::uint32_t kProtocolVersion = 36;
+inline constexpr std::uint32_t kOldestProtocolVersion = 36;
 
 inline constexpr std::size_t kAlignment = 8;
 

@@ -8,7 +8,7 @@ import threading
 import time
 from collections.abc import Callable
 
-HELLO_BYTES, ANSWER_BYTES, PROOF_BYTES = 92, 56, 32
+HELLO_BYTES, ANSWER_BYTES, PROOF_BYTES = 116, 64, 16
 _PURPOSE_AND_PORT = struct.Struct("<7xB16xH")  # Where a Hello says why it calls, and who.
 _FOR_THE_VIEW = 3
 _CHUNK = 16 << 10

@@ -4,7 +4,7 @@
 #include <array>
 
 #include "forge.h"
-#include "wire/handshake.h"
+#include "secure/handshake.h"
 
 namespace plasmid::fuzz {
 namespace {
@@ -22,7 +22,7 @@ struct Side {
   // Its outbox is never emptied, so it holds all that the side has said.
   Bytes said() { return handshake.outbox(); }
 
-  wire::Handshake handshake;
+  secure::Handshake handshake;
   Buffer heard{};
 };
 
@@ -31,8 +31,12 @@ wire::Key key_of(std::string_view secret) { return wire::key_from_secret(secret)
 // The dialer, then the acceptor, which encrypts and is about to change its secret.
 std::array<Side, 2> begin(const wire::Keyring& dialers, const Address& dialed, std::uint8_t day) {
   static const wire::Keyring acceptors{{key_of("next"), key_of("ours")}, true, 0, 1};
-  return {Side{wire::Handshake::dial(dialers, address_of(0), dialed, {day, 0})},
-          Side{wire::Handshake::accept(acceptors, address_of(1), {day, 1})}};
+  const auto seed = [&](std::uint8_t side) {
+    return secure::Seed{{std::byte{side}, std::byte{day}}};
+  };
+  auto dialer = secure::Handshake::dial(dialers, address_of(0), dialed, seed(0));
+  dialer.say_hello({});
+  return {Side{dialer}, Side{secure::Handshake::accept(acceptors, address_of(1), seed(8))}};
 }
 
 std::array<Side, 2> record(const wire::Key& key) {

@@ -22,7 +22,8 @@ class Callers::Caller final : public FrameStream, private os::Poller::Handler {
     constexpr std::size_t kMostAtOnce = 256 * kKiB;
     for (std::size_t total = 0; total < kMostAtOnce || connection_.hides_input();) {
       const auto room = places();
-      const os::Received got = connection_.receive(socket_.get(), {room.data(), room.size()});
+      const os::Received got =
+          connection_.receive(socket_.get(), {room.data(), room.size()}, total < kMostAtOnce);
       if (got.count < 0 && os::would_block()) break;
       if (got.count <= 0 || !mark_filled(got.count)) return false;
       if (!got.more) break;

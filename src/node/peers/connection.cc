@@ -2,22 +2,29 @@
 
 #include <sys/socket.h>
 
+#include "node/log.h"
 #include "os/process.h"
 
 namespace plasmid {
+namespace {
+
+secure::Seed new_seed() {
+  secure::Seed seed;
+  randombytes_buf(seed.data(), seed.size());
+  return seed;
+}
+
+}  // namespace
 
 Connection Connection::dial(const wire::Keyring& keyring, const Address& self, const Address& peer,
                             wire::Purpose purpose, Time began, std::uint32_t peer_term) {
-  return {wire::Handshake::dial(keyring, self, peer, os::unpredictable<wire::Nonce>(), purpose,
-                                peer_term),
-          began, nullptr};
+  return {secure::Handshake::dial(keyring, self, peer, new_seed(), purpose, peer_term), began,
+          nullptr};
 }
 
 Connection Connection::accept(const wire::Keyring& keyring, const Address& self, PortGuard* guard) {
   const Duration listened = guard != nullptr ? guard->listened() : Duration::max();
-  return {wire::Handshake::accept(keyring, self, os::unpredictable<wire::Nonce>(), listened),
-          {},
-          guard};
+  return {secure::Handshake::accept(keyring, self, new_seed(), listened), {}, guard};
 }
 
 // While a node is down, any user of its machine can listen on its port, take a dial, and pass the
@@ -35,15 +42,13 @@ bool Connection::is_intercepted(int socket) const {
 }
 
 Cause Connection::shake_hands(int socket, bool readable) {
-  if (!handshake_.succeeded()) {
-    Cause failure = readable ? read_step(socket) : Cause::kNone;
-    if (is_intercepted(socket)) return Cause::kUnreachable;
-    if (failure == Cause::kNone) failure = write_step(socket);
-    if (failure == Cause::kNone) failure = handshake_.failure();
-    if (failure != Cause::kNone || !handshake_.succeeded()) return failure;
-    if (handshake_.is_dialer() && is_older_than_listener()) return Cause::kReset;
-  }
-  if (handshake_.encrypts()) return shake_hands_in_tls(socket);
+  Cause failure = readable ? read_step(socket) : Cause::kNone;
+  if (is_intercepted(socket)) return Cause::kUnreachable;
+  if (failure == Cause::kNone) failure = write_step(socket);
+  if (failure == Cause::kNone) failure = handshake_.failure();
+  if (failure != Cause::kNone || !handshake_.succeeded()) return failure;
+  if (handshake_.is_dialer() && is_older_than_listener()) return Cause::kReset;
+  if (handshake_.encrypts()) records_.emplace(handshake_.take_session());
   is_open_ = true;
   return Cause::kNone;
 }
@@ -59,10 +64,10 @@ Cause Connection::read_step(int socket) {
 
 // The Proof is left for finish_handshake().
 Cause Connection::write_step(int socket) {
+  // Only now, since a hedge may have taken the first socket's place.
+  if (owes_hello()) handshake_.say_hello(os::local_end(socket));
   Buffer& outbox = handshake_.outbox();
   if (outbox.empty() || handshake_.succeeded()) return Cause::kNone;
-  // Only now, since a hedge may have taken the first socket's place.
-  if (handshake_.is_dialer() && !has_spoken_) handshake_.set_source(os::local_end(socket));
   const ssize_t count = ::send(socket, outbox.data(), outbox.size(), MSG_NOSIGNAL);
   if (count < 0) return os::would_block() ? Cause::kNone : last_failure();
   outbox.erase(outbox.begin(), outbox.begin() + count);
@@ -76,18 +81,6 @@ Cause Connection::last_failure() const {
   return errno == ETIMEDOUT ? Cause::kSilent : Cause::kUnreachable;
 }
 
-// The peer has proved the secret by now, so only the network can make this fail.
-Cause Connection::shake_hands_in_tls(int socket) {
-  if (!tls_) {
-    if (!finish_handshake(socket, true)) return Cause::kUnreachable;
-    const Tls::Role role = handshake_.is_dialer() ? Tls::Role::kClient : Tls::Role::kServer;
-    tls_ = std::make_unique<Tls>(role, handshake_.key_for_tls(), socket);
-  }
-  const Tls::Progress progress = tls_->shake_hands();
-  is_open_ = progress == Tls::Progress::kDone;
-  return progress == Tls::Progress::kFailed ? Cause::kUnreachable : Cause::kNone;
-}
-
 // A new socket has room for the whole Proof, so one send is enough.
 bool Connection::finish_handshake(int socket, bool more_follows) {
   if (handshake_.outbox().empty()) return true;
@@ -96,14 +89,21 @@ bool Connection::finish_handshake(int socket, bool more_follows) {
   return ::send(socket, proof.data(), proof.size(), flags) == std::ssize(proof);
 }
 
-os::Received Connection::receive(int socket, std::span<const MutableBytes> places) {
-  return tls_ ? tls_->receive(places) : os::receive_into(socket, places);
+os::Received Connection::receive(int socket, std::span<const MutableBytes> places, bool may_read) {
+  if (!records_) return os::receive_into(socket, places);
+  const os::Received got = records_->receive(socket, places, may_read);
+  if (got.count >= 0 || errno != EBADMSG) return got;
+  // Alerts know the event by this name.
+  log::warn("tls_failed", "the traffic was damaged or tampered with, so the connection is closed",
+            {{"host", os::remote_host_name(socket)}});
+  errno = EBADMSG;
+  return got;
 }
 
 ssize_t Connection::send(int socket, Bytes head, std::span<const Extent> payload,
                          const os::StoreFile& store) {
-  return tls_ ? tls_->send(head, payload, store.bytes())
-              : os::send_from(socket, head, payload, store);
+  return records_ ? records_->send(socket, head, payload, store.bytes())
+                  : os::send_from(socket, head, payload, store);
 }
 
 }  // namespace plasmid

@@ -19,7 +19,7 @@ constexpr std::size_t kHedgesInTick = 16;
 constexpr std::size_t kHedgesForASuccess = 4;
 
 // What is not a node at all, such as a scan of ports, is not worth a line.
-void log_refusal(const wire::Handshake& handshake, int socket) {
+void log_refusal(const secure::Handshake& handshake, int socket) {
   const Cause cause = handshake.failure();
   if (cause == Cause::kNone || cause == Cause::kUnreachable || cause == Cause::kNoMember) return;
   log::warn("peer_refused",
@@ -27,7 +27,7 @@ void log_refusal(const wire::Handshake& handshake, int socket) {
             : cause == Cause::kOtherCluster ? "it is a node of another cluster"
                                             : explain(cause),
             {{"host", os::remote_host_name(socket)},
-             {"its_protocol", std::to_string(handshake.dialer_version())},
+             {"its_protocol", std::to_string(handshake.peer_version())},
              {"protocol", std::to_string(wire::kProtocolVersion)}});
 }
 
@@ -73,10 +73,9 @@ void Greeter::accept(os::Fd socket) {
 void Greeter::advance(Greeting& greeting, bool readable) {
   Connection& connection = greeting.connection;
   const bool had_spoken = connection.has_spoken();
-  const bool had_proved = connection.handshake().succeeded();
   const Cause failure = connection.shake_hands(greeting.socket.get(), readable);
   // Even if the connection is then thrown away, as the first to a node that has just started is.
-  if (greeting.dialed && !had_proved && connection.handshake().succeeded()) {
+  if (greeting.dialed && connection.handshake().succeeded()) {
     host_.on_answered(*greeting.dialed, greeting.spoke_at);
   }
   if (failure != Cause::kNone) return end(greeting, failure);
@@ -87,11 +86,9 @@ void Greeter::advance(Greeting& greeting, bool readable) {
   for (Hedge& hedge : greeting.hedges) {
     if (connection.has_spoken()) hedge.socket = {};
   }
-  // Connecting, the Answer and TLS each get a time limit of their own. Otherwise busy nodes, or
+  // Connecting and the Answer each get a time limit of their own. Otherwise busy nodes, or
   // nodes on a congested link, would throw away half-made connections and never finish one.
-  const bool has_advanced =
-      had_spoken != connection.has_spoken() || had_proved != connection.handshake().succeeded();
-  if (greeting.dialed && has_advanced) greeting.age = 0;
+  if (greeting.dialed && had_spoken != connection.has_spoken()) greeting.age = 0;
   if (!had_spoken) greeting.spoke_at = os::now();
   if (!connection.is_open()) return;
   // The secret may have been withdrawn since the Hello.
@@ -113,7 +110,7 @@ bool Greeter::is_trusted(int socket) const {
 
 void Greeter::end(Greeting& greeting, Cause failure) {
   const bool dialed = greeting.dialed.has_value();
-  const wire::Handshake& handshake = greeting.connection.handshake();
+  const secure::Handshake& handshake = greeting.connection.handshake();
   if (!dialed) log_refusal(handshake, greeting.socket.get());
   Greeted greeted{greeting.dialed.value_or(Endpoint{handshake.dialer(), handshake.purpose()}),
                   std::move(greeting.socket), std::move(greeting.connection), greeting.began};

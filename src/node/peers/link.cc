@@ -17,7 +17,6 @@ constexpr std::uint64_t kBulkRead = 32 * kKiB;
 // the sending.
 constexpr std::uint64_t kFastRead = 256 * kKiB;
 constexpr int kUsualLargestWindow = 8 * kMiB;
-constexpr ssize_t kMostHeldByTls = 18 * kKiB;  // A record that has partly left the socket.
 // Other threads may queue pieces as fast as one sends them, and it has links of its own to read.
 constexpr std::uint64_t kMostWrittenAtOnce = 4 * kMiB;
 
@@ -79,7 +78,9 @@ void Link::on_ready(bool readable, bool writable) {
 // The usual link does not, since its every packet shows that a slow peer has not stalled.
 void Link::await_rest_of_frame(std::span<const MutableBytes> places, const os::Received& got) {
   if (got.more && low_water_mark_ == 1) return;
-  ssize_t left = -std::max<ssize_t>(got.count, 0) - kMostHeldByTls;
+  // A record may have partly left the socket.
+  ssize_t left =
+      -std::max<ssize_t>(got.count, 0) - ssize_t{RecordStream::kLongest + RecordStream::kOverhead};
   // The last place is for the next frame's head.
   for (const MutableBytes place : places.first(places.size() - 1)) left += std::ssize(place);
   const auto mark = static_cast<int>(std::max<ssize_t>(left, 1));
@@ -93,7 +94,7 @@ void Link::read() {
     os::Received got{};
     bool would_block = false;
     const auto receive = [&] {
-      got = connection_->receive(socket, read.places());
+      got = connection_->receive(socket, read.places(), total < kMostReadAtOnce);
       would_block = got.count < 0 && os::would_block();
       if (got.count > 0) read.mark_filled(got.count);
       if (is_stripe(peer_)) await_rest_of_frame(read.places(), got);

@@ -183,7 +183,7 @@ constexpr std::array kMetrics{
     Metric{"dataset_bytes", "Memory of the store that datasets take."},
     Metric{"dataset_read_bytes", "Read from master copies by this node's workers.", kCounter},
     Metric{"workers", "Connected workers."},
-    Metric{"encrypts", "1 if the node's traffic with other nodes is in TLS."},
+    Metric{"encrypts", "1 if the node's traffic with other nodes is encrypted."},
     Metric{"members", "Nodes in this one's view that have not left, itself included."},
     Metric{"members_up", "Members that are neither down nor draining."},
     Metric{"out_of_touch", "1 if it is cut off from the catalog, and from some member."},

@@ -28,11 +28,11 @@ def test_the_wheel_needs_only_glibc_2_28_and_agrees_with_this_build(scratch, mon
         assert [name for name in symbols if not re.match(r"_?Py|.*@G", name)] == []
         assert max(map(int, re.findall(r"@GLIBC_2\.(\d+)", " ".join(symbols)))) <= 28
 
-    assert re.search(rb"OpenSSL 3\.5\.\d+ ", natives(venv)[0].read_bytes())
-
     # The wheel has another compiler and its own choice of checksum routine.
     monkeypatch.setenv("PLASMID_BINARY", str(venv / "bin/plasmid"))
     with plasmid.LocalCluster(2, store="16MiB", encrypt=True) as cluster:
+        has_vaes = " vaes " in Path("/proc/cpuinfo").read_text()
+        assert ("aes=vaes" in cluster.nodes[0].log.read_text()) == has_vaes
         buffers = [random_bytes(size) for size in (0, 100, 5000, 3 * MIB)]
         refs = cluster.connect(0).put_many(buffers)
         assert cluster.connect(1).get_many(refs, verify=True) == buffers

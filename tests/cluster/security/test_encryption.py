@@ -10,10 +10,21 @@ import pytest
 import plasmid
 from faults import TIMEOUT
 from relay import ANSWER_BYTES, HELLO_BYTES, PROOF_BYTES
-from support import KIB, MIB, PROGRAM, plain_and_encrypted, random_bytes, run, run_small_job
+from support import (
+    IS_SANITIZED,
+    KIB,
+    MIB,
+    PROGRAM,
+    build_preload,
+    plain_and_encrypted,
+    random_bytes,
+    restart_under,
+    run,
+    run_small_job,
+)
 from watching import events
 
-RECORD_HEADER_BYTES = 5
+RECORD_HEADER_BYTES, TAG_BYTES = 4, 16
 HOLDER, READER = 0, 1
 
 
@@ -35,7 +46,7 @@ def test_only_a_plain_cluster_shows_payloads_refs_and_reports_on_the_wire(start_
 
 
 class Meddler(threading.local):
-    """A Wire's `tamper` that replaces two neighbouring TLS records of a connection.
+    """A Wire's `tamper` that replaces two neighbouring records of a connection.
 
     `attack` takes the records from number `at` on, and gives what to deliver in their place. Each
     connection has a thread of its own, and so its own fields, but all share the list `attacked`.
@@ -56,7 +67,7 @@ class Meddler(threading.local):
         self._preamble -= len(passed)
         self._pending += chunk[len(passed) :]
         while len(self._pending) >= RECORD_HEADER_BYTES:
-            size = RECORD_HEADER_BYTES + int.from_bytes(self._pending[3:5], "big")
+            size = RECORD_HEADER_BYTES + int.from_bytes(self._pending[:2], "little") + TAG_BYTES
             if len(self._pending) < size:
                 break
             passed += self._on_record(bytes(self._pending[:size]))
@@ -66,8 +77,10 @@ class Meddler(threading.local):
     def _on_record(self, record: bytes) -> bytes:
         self._records += 1
         is_in_pair = self._records > self._at and len(self._held) < 2
-        if not is_in_pair or len(self._attacked) >= self._times:
+        if not is_in_pair:
             return record
+        if len(self._attacked) >= self._times:  # Perhaps since this connection's first was held.
+            return (self._held.pop() if self._held else b"") + record
         self._held.append(record)
         if len(self._held) < 2:
             return b""
@@ -88,7 +101,7 @@ def rejections(node) -> int:
     return sum(event["event"] == "tls_failed" for event in events(node.log))
 
 
-@pytest.mark.parametrize("at", [0, 50], ids=["in the handshake", "in the payload"])
+@pytest.mark.parametrize("at", [0, 50], ids=["in the first frames", "in the payload"])
 @pytest.mark.parametrize("attack", ATTACKS)
 def test_a_relay_that_meddles_for_a_while_costs_only_time(start_testbed, attack, at):
     testbed = start_testbed(2, timeout=10, encrypt=True)
@@ -97,7 +110,7 @@ def test_a_relay_that_meddles_for_a_while_costs_only_time(start_testbed, attack,
     ref = holder.put(data := random_bytes(8 * MIB))
     assert reader.get(ref) == data
     assert len(attacked) == 2 and rejections(testbed.nodes[READER]) == 2
-    assert reader.stats()["bad_blocks"] == 0, "TLS let damage through, for a checksum to catch"
+    assert reader.stats()["bad_blocks"] == 0, "damage got through, for a checksum to catch"
 
 
 @pytest.mark.parametrize("attack", ATTACKS)
@@ -265,23 +278,39 @@ def test_a_setting_that_is_unclear_does_not_turn_encryption_off(scratch, option,
     assert refused.returncode == 2 and complaint in refused.stderr
 
 
+@pytest.mark.skipif(IS_SANITIZED, reason="a sanitizer must be the first library")
+def test_nodes_whose_processors_differ_understand_each_other(start_cluster, scratch):
+    cluster = start_cluster(3, encrypt=True)
+    preload = f"LD_PRELOAD={build_preload('older_processor.cc', scratch)}"
+    for node, bits in zip(cluster.nodes, (128, 256), strict=False):
+        restart_under(node, "env", preload, f"WIDEST_VECTORS={bits}")
+    oldest, older = (
+        [event["aes"] for event in events(node.log) if event["event"] == "ready"][-1]
+        for node in cluster.nodes[:2]
+    )
+    assert oldest == "openssl" and older != "vaes-avx512"
+    run_small_job([cluster.connect(index) for index in range(3)])
+
+
+@pytest.mark.skipif(IS_SANITIZED, reason="a sanitizer must be the first library")
 @pytest.mark.parametrize(
-    "line, is_allowed",
+    "policy, is_allowed",
     [
-        ("CipherString = DEFAULT@SECLEVEL=3", True),
-        ("CipherString = DEFAULT@SECLEVEL=4", False),
-        ("VerifyMode = Require", True),
+        ("ssl_conf = b\n[b]\nsystem_default = c\n[c]\nCipherString = DEFAULT@SECLEVEL=4", True),
+        ("alg_section = b\n[b]\ndefault_properties = provider=none", False),
     ],
+    ids=["for TLS", "for ciphers"],
 )
 def test_under_a_policy_for_openssl_nodes_connect_or_do_not_start(
-    start_cluster, scratch, monkeypatch, line, is_allowed
+    start_cluster, scratch, monkeypatch, policy, is_allowed
 ):
-    sections = "openssl_conf = a\n[a]\nssl_conf = b\n[b]\nsystem_default = c\n[c]\n"
-    (scratch / "openssl.cnf").write_text(f"{sections}{line}\n")
+    (scratch / "openssl.cnf").write_text(f"openssl_conf = a\n[a]\n{policy}\n")
+    monkeypatch.setenv("LD_PRELOAD", str(build_preload("older_processor.cc", scratch)))
+    monkeypatch.setenv("WIDEST_VECTORS", "128")  # Otherwise nodes may not use OpenSSL at all.
     monkeypatch.setenv("OPENSSL_CONF", str(scratch / "openssl.cnf"))
     if is_allowed:
         cluster = start_cluster(2, encrypt="true")
         assert cluster.connect(1).get(cluster.connect(0).put(b"GATTACA")) == b"GATTACA"
     else:
-        with pytest.raises(plasmid.ClusterError, match="must allow AES-128"):
+        with pytest.raises(plasmid.ClusterError, match="must allow AES-256-GCM"):
             start_cluster(1, encrypt="true")

@@ -10,7 +10,6 @@ import struct
 import subprocess
 import sys
 import tempfile
-from hashlib import blake2b
 from pathlib import Path
 from socket import (
     AF_INET6,
@@ -27,6 +26,7 @@ from socket import socket as Socket
 import pytest
 
 import plasmid
+from plain_noise import PlainNoise
 from plasmid import launch, machine
 from relay import ANSWER_BYTES, HELLO_BYTES, Relays, split_name
 from support import (
@@ -121,15 +121,12 @@ def visit_without_a_secret(log) -> bytes:
     """Shakes hands as a survey does, whoever answers. Gives what the node then says."""
     host, port = split_name(events(log)[0]["node"])
     version = re.search(r"kProtocolVersion = (\d+)", (ROOT / "src/wire/codec.h").read_text())[1]
-    hello = struct.pack("<4sI28x6BH32x", b"PLSM", int(version), 255, 255, 127, 0, 0, 1, port)
-
-    def sign(nonce: bytes, step: int) -> bytes:
-        transcript = struct.pack("<92s16sI", hello, nonce, step)
-        return blake2b(transcript, digest_size=32, key=blake2b(digest_size=32).digest()).digest()
-
+    name = struct.pack("<10x6BH", 255, 255, 127, 0, 0, 1, port)
+    hello = struct.pack("<4sI18x18sH22x", b"PLSM", int(version), name, int(version))
+    noise = PlainNoise(hello, secret=b"")
     with create_connection((host, port)) as connection, connection.makefile("rb") as heard:
-        connection.sendall(hello + sign(b"", 0)[:16])
-        connection.sendall(sign(heard.read(56)[8:24], 2))
+        connection.sendall(hello + noise.first_message())
+        connection.sendall(noise.proof(heard.read(ANSWER_BYTES)[8:]))
         return heard.read()
 
 

@@ -19,7 +19,7 @@ import pytest
 
 import plasmid
 from faults import TIMEOUT
-from relay import ANSWER_BYTES, HELLO_BYTES, split_name
+from relay import ANSWER_BYTES, HELLO_BYTES, PROOF_BYTES, split_name
 from support import (
     KIB,
     MIB,
@@ -88,7 +88,7 @@ def strangers(node, count: int, trickling: bool) -> Iterator[list[socket.socket]
         crowd = [stack.enter_context(socket.create_connection(address)) for _ in range(count)]
 
         def trickle() -> None:
-            for byte in (b"PLSM" + bytes(HELLO_BYTES))[: HELLO_BYTES - 1]:
+            for byte in b"PLSM".ljust(HELLO_BYTES - 1, b"\xff"):
                 for stranger in crowd:
                     with contextlib.suppress(OSError):
                         stranger.send(bytes([byte]))
@@ -132,7 +132,7 @@ def test_a_replayed_connection_learns_nothing_and_changes_nothing(start_testbed,
     wait_until(lambda: owner.stats()["inflight_bytes"] == 0, "all is acknowledged")
     before = counters(owner)
 
-    for length in (HELLO_BYTES, HELLO_BYTES + 32, len(recorded)):
+    for length in (HELLO_BYTES, HELLO_BYTES + PROOF_BYTES, len(recorded)):
         heard = say_to(testbed.nodes[0], recorded[:length])
         assert len(heard) <= ANSWER_BYTES and heard != answered[:ANSWER_BYTES]
     assert counters(owner) == before

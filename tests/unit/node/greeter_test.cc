@@ -30,7 +30,7 @@ class SlowDial : public testing::Test, private Greeter::Host {
   }
 
   void answer_as_a_node_that_has_just_started() {
-    auto handshake = wire::Handshake::accept(keyring_, peer_, {}, Duration::zero());
+    auto handshake = secure::Handshake::accept(keyring_, peer_, {}, Duration::zero());
     while (handshake.outbox().empty()) {
       const MutableBytes room = handshake.room();
       const ssize_t count = recv(far_.get(), room.data(), room.size(), 0);

@@ -58,7 +58,7 @@ struct FarEnd {
   }
 
   os::Fd socket;
-  wire::Handshake handshake;
+  secure::Handshake handshake;
 };
 
 // A node on loopback that goes round only when it is told to, as if short of processor time.
@@ -74,7 +74,8 @@ class StarvedNode : public testing::Test, private IoThreads::Host, private Worke
 
   FarEnd call_as(const Address& from) const {
     FarEnd end{os::dial_tcp(own_.address, kTimeout),
-               wire::Handshake::dial(keyring_, from, own_.address, {})};
+               secure::Handshake::dial(keyring_, from, own_.address, {})};
+    end.handshake.say_hello({});
     end.say(std::exchange(end.handshake.outbox(), {}));
     return end;
   }
@@ -177,7 +178,7 @@ TEST_F(StarvedNode, KeepsItsLinkWhenACrossedDialArrivesAfterTheFirstAnswer) {
   ping(other.address);
   flush();
   await_readable(other.socket);
-  FarEnd winner{other.take_call(), wire::Handshake::accept(keyring_, other.address, {})};
+  FarEnd winner{other.take_call(), secure::Handshake::accept(keyring_, other.address, {})};
   FarEnd loser = call_as(other.address);
   winner.shake();
   go_round();
