@@ -32,7 +32,7 @@ A record is a Noise transport message. Its nonce is its number in its direction,
 Each direction calls Noise's `Rekey()` after every 65,536 messages, with no message of its own. As with TLS here, the end of a connection is not authenticated: frames say where they end.
 
 - **Sending** seals straight from the store into a buffer of the thread's, and makes one `send` for a batch. What the socket refuses is kept as ciphertext. Nothing is sealed twice.
-- **Receiving** takes a batch with one `recvmsg`, opens each whole record in place, checks its tag, and only then copies it to its place. The first failure ends the connection.
+- **Receiving** takes a batch with one `recvmsg`, and opens each whole record straight into its place, if it fits there. Nobody reads that place until the tag has been checked and the bytes reported. The first failure wipes the place, and ends the connection.
 - A connection keeps two keys and two counters. AES's tables are made again for each batch, in 0.15 µs.
 
 ### The cipher

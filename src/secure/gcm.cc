@@ -128,9 +128,15 @@ Gcm::~Gcm() { EVP_CIPHER_CTX_free(openssl_); }
 void Gcm::seal(std::uint64_t nonce, Bytes associated, Bytes plain, MutableBytes sealed) {
   check(sealed.size() == plain.size() + kTagBytes, "sealing adds a tag");
   std::uint8_t* tag = raw_room(sealed.last(kTagBytes));
-  if (openssl_ == nullptr)
-    return run_vaes(engine_, tables_, true, Iv(nonce), associated, plain, sealed, tag);
-  check(run_openssl(openssl_, true, Iv(nonce), associated, plain, sealed, tag), "OpenSSL seals");
+  if (openssl_ != nullptr) {
+    check(run_openssl(openssl_, true, Iv(nonce), associated, plain, sealed, tag), "OpenSSL seals");
+    return;
+  }
+  // The library would answer a bad argument by doing nothing, and plaintext would then be sent.
+  constexpr std::array<std::uint8_t, kTagBytes> kUnset{};
+  std::ranges::copy(kUnset, tag);
+  run_vaes(engine_, tables_, true, Iv(nonce), associated, plain, sealed, tag);
+  check(crypto_verify_16(tag, kUnset.data()) != 0, "ipsec-mb seals");
 }
 
 bool Gcm::open(std::uint64_t nonce, Bytes associated, Bytes sealed, MutableBytes plain) {

@@ -128,7 +128,8 @@ bool Noise::read(Bytes message, MutableBytes payload) {
 
 Session Noise::split(bool is_initiator) const {
   const auto keys = hkdf<2>(chaining_key_, {});
-  return {{first_half(keys[is_initiator ? 0 : 1])}, {first_half(keys[is_initiator ? 1 : 0])}};
+  return {CipherState(first_half(keys[is_initiator ? 0 : 1])),
+          CipherState(first_half(keys[is_initiator ? 1 : 0]))};
 }
 
 Secret<32> derive(Bytes key, Bytes data) {

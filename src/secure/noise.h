@@ -11,8 +11,13 @@
 
 namespace plasmid::secure {
 
-// One direction of a connection.
+// One direction of a connection. It only moves, since a copy would use the same nonces again.
 struct CipherState {
+  CipherState() = default;
+  explicit CipherState(const Secret<32>& first) : key(first) {}
+  CipherState(CipherState&&) = default;
+  CipherState& operator=(CipherState&&) = default;
+
   Secret<32> key{};
   std::uint64_t messages = 0;
 };

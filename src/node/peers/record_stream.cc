@@ -87,12 +87,17 @@ bool RecordStream::has_record() const {
   return !header.is_sound() || unopened_.size() >= header.length + kOverhead;
 }
 
-bool RecordStream::open_record(secure::Cipher& cipher) {
+// Opens a record straight into `place` if it fits, and otherwise where it lies.
+bool RecordStream::open_record(secure::Cipher& cipher, MutableBytes place) {
   const auto header = load<RecordHeader>(unopened_);
   if (!header.is_sound()) return false;
   const MutableBytes sealed = unopened_.subspan(sizeof header, header.length + secure::kTagBytes);
-  if (!cipher.open(sealed, sealed.first(header.length))) return false;
-  opened_ = sealed.first(header.length);
+  const MutableBytes plain = (header.length <= place.size() ? place : sealed).first(header.length);
+  if (!cipher.open(sealed, plain)) {
+    std::ranges::fill(plain, std::byte{0});
+    return false;
+  }
+  opened_ = plain;
   unopened_ = unopened_.subspan(header.length + kOverhead);
   return true;
 }
@@ -121,12 +126,12 @@ ssize_t RecordStream::deliver(int socket, std::span<const MutableBytes> places, 
         const ssize_t count = may_read && socket_has_more_ ? read_batch(socket) : -1;
         if (count <= 0) return total > 0 ? total : count;
       }
-      if (opened_.empty() && !open_record(cipher)) {
+      if (opened_.empty() && !open_record(cipher, place)) {
         has_failed_ = true;
         return -1;
       }
       const Bytes taken = opened_.first(std::min(opened_.size(), place.size()));
-      copy_bytes(taken, place);
+      if (taken.data() != place.data()) copy_bytes(taken, place);
       opened_ = opened_.subspan(taken.size());
       place = place.subspan(taken.size());
       total += std::ssize(taken);

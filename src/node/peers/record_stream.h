@@ -27,7 +27,8 @@ class RecordStream {
 
   // These two behave as os::receive_into() and os::send_from() do, with `payload` in `memory`.
 
-  // Only authenticated bytes reach `places`. After a bad record, every call fails with EBADMSG.
+  // Only authenticated bytes are counted, or left in `places`, which nobody may read during the
+  // call. After a bad record, every call fails with EBADMSG.
   // Unless it `may_read`, it gives only what it hides.
   os::Received receive(int socket, std::span<const MutableBytes> places, bool may_read);
   // What was not sent must be offered again, unchanged.
@@ -38,7 +39,7 @@ class RecordStream {
 
  private:
   bool has_record() const;
-  bool open_record(secure::Cipher& cipher);
+  bool open_record(secure::Cipher& cipher, MutableBytes place);
   ssize_t read_batch(int socket);
   ssize_t deliver(int socket, std::span<const MutableBytes> places, bool may_read);
   bool send_unsent(int socket);

@@ -118,7 +118,7 @@ TEST_F(Encrypted, ConnectionsOfOneThreadKeepWhatTheyHideApart) {
   EXPECT_EQ(receive(60), Buffer(40, std::byte{1}));
 }
 
-TEST(RecordStream, NoByteOfAnAlteredRecordOrOfALaterOneReachesItsPlace) {
+TEST(RecordStream, NoByteOfAnAlteredRecordOrOfALaterOneIsLeftInItsPlace) {
   const Buffer said(40, std::byte{7});
   for (std::size_t bit = 0; bit < 8 * (said.size() + RecordStream::kOverhead); ++bit) {
     const std::array sockets = socket_pair();

@@ -193,7 +193,7 @@ TEST(Handshake, AHelloForAnotherSocketHasAnotherEphemeralKey) {
     return hello.last(Noise::kOverhead).first(Noise::kKeyBytes);
   };
   EXPECT_FALSE(std::ranges::equal(key_in(first), key_in(calling.outbox())));
-  EXPECT_TRUE((Meeting{calling, acceptor(2, kOursEncrypted)}.called.succeeded()));
+  EXPECT_TRUE((Meeting{std::move(calling), acceptor(2, kOursEncrypted)}.called.succeeded()));
 }
 
 TEST(Handshake, AnAnswerCannotBeSplicedOntoAConnectionForAnotherPurpose) {
