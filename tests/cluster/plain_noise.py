@@ -1,4 +1,4 @@
-"""A dialer's side of the handshake between nodes that do not encrypt, as docs/protocol.md has it."""
+"""A dialer's side of the handshake between nodes that do not encrypt. See docs/protocol.md."""
 
 import hmac
 import os

@@ -36,7 +36,8 @@ std::array<Side, 2> begin(const wire::Keyring& dialers, const Address& dialed, s
   };
   auto dialer = secure::Handshake::dial(dialers, address_of(0), dialed, seed(0));
   dialer.say_hello({});
-  return {Side{std::move(dialer)}, Side{secure::Handshake::accept(acceptors, address_of(1), seed(8))}};
+  return {Side{std::move(dialer)},
+          Side{secure::Handshake::accept(acceptors, address_of(1), seed(8))}};
 }
 
 std::array<Side, 2> record(const wire::Key& key) {
