@@ -104,7 +104,8 @@ Now [a small catalog](catalog.md) records the members, the jobs and what they sa
 | [Scopes use only what Python documents, and free nothing when in doubt](scopes.md) | Stands |
 | [A task is a plain function, and the driver counts handles](tasks.md) | Stands |
 | [A ref that a task uses as a value raises](hidden-refs.md) | Stands |
-| [A range gets a room of its own, and follows the object's fetch](ranges.md) | Stands |
+| [A range gets a room of its own, and its holder vouches for its bytes](ranges.md) | Stands |
+| [A shuffle is a child job, whose packs wait where they will be read](shuffles.md) | Stands |
 | [Run asyncio's calls as fibers behind one completion queue](completion-queue.md) | Stands |
 | [A Dask result enters the store only when plain Dask would serialize it](dask.md) | Stands |
 | [A dataset is one object mapped over real files, and has no owner](datasets.md) | Partly: [a put is now a job's object](one-durability-protocol.md), and tools get [a snapshot](snapshots.md) |

@@ -285,6 +285,13 @@ class Push {
   std::uint64_t copy_;  // Which of the push's handles this is.
 };
 
+// See plasmid/shuffle.h.
+struct Shuffle;
+struct ShuffleOptions;
+struct ShufflePiece;
+class ShuffleReader;
+class ShuffleWriter;
+
 // A worker's connection to its node. The connection is the owner of every object that it creates,
 // unless the object is detached or a job's. Those objects end when it is closed or destroyed, or
 // when the process exits.
@@ -345,6 +352,9 @@ class Client {
   [[nodiscard]] std::vector<Result<Ref>> scatter(std::span<const Bytes> buffers,
                                                  std::span<const Address> nodes,
                                                  const PutOptions& options = {});
+  [[nodiscard]] std::vector<Result<Ref>> scatter_joined(
+      std::span<const std::span<const Bytes>> objects, std::span<const Address> nodes,
+      const PutOptions& options = {});
   // scatter() and put_joined() in steps. Nothing happens before the first, and `options.wait` is
   // not used. The wait for their keys does not pause.
   [[nodiscard]] Result<PendingPut> start_scatter(std::span<const Bytes> buffers,
@@ -401,6 +411,20 @@ class Client {
   [[nodiscard]] Result<std::vector<Keyed>> write_keys(const Job& job,
                                                       std::span<const KeyWrite> writes,
                                                       const Wait& wait = {});
+
+  // Finds the job's shuffle of that name, or makes it. These calls need plasmid/shuffle.h.
+  [[nodiscard]] Result<Shuffle> shuffle(const Job& job, std::string_view name,
+                                        const ShuffleOptions& options);
+  // Saves all the pieces, or none. False if another attempt came first. If that one's are lost, the
+  // same pieces take their place, and others give kKeyExists.
+  [[nodiscard]] Result<bool> write_shuffle(const Shuffle& shuffle, std::uint32_t producer,
+                                           std::span<const ShufflePiece> pieces,
+                                           const Wait& wait = {});
+  [[nodiscard]] Result<ShuffleWriter> start_write_shuffle(const Shuffle& shuffle,
+                                                          std::uint32_t producer);
+  [[nodiscard]] Result<ShuffleReader> read_shuffle(const Shuffle& shuffle, std::uint32_t partition);
+  // Frees what every attempt has saved. Later calls on it give kJobEnded.
+  [[nodiscard]] Result<> free_shuffle(const Shuffle& shuffle, const Wait& wait = {});
 
   // Starts to copy the objects to `node`.
   // Returns as soon as this node is sure to get the request, which then outlives the worker.

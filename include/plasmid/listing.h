@@ -32,6 +32,8 @@ struct PartialList {
   std::vector<DatasetInfo> datasets{};
   // With kObjectLost, a handle for each loss and doubt. Client::free accepts them.
   std::vector<Ref> lost{};
+  // All that a shuffle's read sets: the producers whose pieces are lost, in order.
+  std::vector<std::uint32_t> producers{};
 };
 
 }  // namespace plasmid

@@ -45,7 +45,10 @@ nb::object to_exception(const Error& error) {
 void raise(const Error& error) {
   const PartialList* found = error.results.get();
   if (found == nullptr) raise_object(to_exception(error));
-  raise(error, nb::cast(found->refs));
+  if (found->producers.empty()) raise(error, nb::cast(found->refs));
+  const nb::object exception = to_exception(error);
+  exception.attr("producers") = nb::cast(found->producers);
+  raise_object(exception);
 }
 
 void raise(const Error& error, const nb::object& found) {

@@ -68,4 +68,5 @@ NB_MODULE(_native, module) {
   bind_store(module);
   bind_datasets(module);
   bind_jobs(module);
+  bind_shuffles(module);
 }

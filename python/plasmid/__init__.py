@@ -38,10 +38,12 @@ from plasmid.errors import (
     Timeout,
 )
 from plasmid.jobs import Job
+from plasmid.shuffles import Partition, Shuffle
 from plasmid.store import Store
 
 if TYPE_CHECKING:
     from plasmid import aio, datasets, tasks
+    from plasmid import arrow as arrow
     from plasmid.cluster import LocalCluster as LocalCluster
     from plasmid.driver import Driver, Handle
     from plasmid.tasks import task
@@ -64,9 +66,11 @@ __all__ = [
     "ObjectFreed",
     "ObjectLost",
     "OwnerDied",
+    "Partition",
     "Push",
     "Ref",
     "Scope",
+    "Shuffle",
     "Store",
     "StoreFull",
     "Stream",
@@ -98,7 +102,7 @@ if not TYPE_CHECKING:  # Or a checker would accept any name.
     def __getattr__(name):
         if name in _LOADED_LATE:
             return getattr(importlib.import_module(f"plasmid.{_LOADED_LATE[name]}"), name)
-        if name in ("aio", "datasets", "tasks"):
+        if name in ("aio", "arrow", "datasets", "tasks"):
             return importlib.import_module(f"plasmid.{name}")
         raise AttributeError(f"module 'plasmid' has no attribute {name!r}")
 

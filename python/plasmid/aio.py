@@ -21,13 +21,14 @@ from plasmid._native import Dataset, Queue
 from plasmid.aio_handles import AsyncPush, AsyncStream
 from plasmid.errors import Error, NodeUnreachable
 from plasmid.jobs import label_text, quota_bytes, to_jobs
+from plasmid.shuffles import AsyncPartition, AsyncShuffles
 from plasmid.values.columns import read as read_columns
 from plasmid.waiting import Listener, copy_of, for_each_of, time_limit
 
 if TYPE_CHECKING:
     from typing_extensions import Buffer
 
-__all__ = ["AsyncPush", "AsyncStore", "AsyncStream", "NewJob", "connect"]
+__all__ = ["AsyncPartition", "AsyncPush", "AsyncStore", "AsyncStream", "NewJob", "connect"]
 
 T = TypeVar("T")
 Pending = Coroutine[Any, Any, T]
@@ -52,7 +53,7 @@ async def connect(
         raise
 
 
-class AsyncStore:
+class AsyncStore(AsyncShuffles):
     """A Store for one event loop at a time. Each call does what the Store's of that name does.
 
     Any call can be cancelled. A read then gives up its pins, and a write leaves no object

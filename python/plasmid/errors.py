@@ -41,8 +41,16 @@ class Error(Exception):
 class ObjectLost(Error):
     """The object has not ended, but no copy of it can be reached."""
 
-    lost: "Sequence[Ref]" = ()
+    lost: "Sequence[Ref]"
     """From `refs` or `datasets.ls`: a handle for each loss and doubt, which `free` accepts."""
+    producers: Sequence[int]
+    """From `read_shuffle`: the producers that are to be run again."""
+
+    # Defaults in the class would hide the real values of an error that Ray has wrapped.
+    def __getattr__(self, name: str) -> Sequence:
+        if name in ("lost", "producers"):
+            return ()
+        raise AttributeError(name)
 
 
 class OwnerDied(Error):

@@ -2,7 +2,6 @@
 
 import contextlib
 import os
-import time
 from collections.abc import Iterable
 from typing import Any
 
@@ -10,6 +9,7 @@ from plasmid import _native, values
 from plasmid._native import Ref
 from plasmid.errors import InvalidArgument, NodeUnreachable
 from plasmid.jobs import Job, label_text, quota_bytes, to_jobs
+from plasmid.shuffles import Partition, Piece, Shuffle, batches, countdown, node_list
 from plasmid.values.columns import read as read_columns
 
 
@@ -83,6 +83,54 @@ class Store(_native.Store):
         """
         _native.end_job(self, job, timeout)
 
+    def shuffle(
+        self,
+        job: Job,
+        name: str,
+        producers: int,
+        partitions: int,
+        timeout: float | None = None,
+        *,
+        nodes: Iterable[str] | None = None,
+    ) -> Shuffle:
+        """Finds the job's shuffle of that name, or makes it. It ends with the job.
+
+        A new one deals its partitions out in turn to `nodes`, or to all the members that are up.
+        """
+        how = _native.Blocking(self, timeout)
+        return Shuffle(
+            *_native.make_shuffle(how, job, name, producers, partitions, node_list(nodes))
+        )
+
+    def write_shuffle(
+        self, shuffle: Shuffle, producer: int, pieces: Iterable[Piece], timeout: float | None = None
+    ) -> bool:
+        """Saves each (partition, buffer), or none. False if another attempt came first.
+
+        If that attempt's pieces are lost, the same pieces mend the shuffle, and others raise
+        KeyExists. An iterator may yield more than fits in memory, and may refill one buffer.
+        """
+        left = countdown(timeout)
+        with contextlib.closing(_native.PieceWriter(self, shuffle, producer)) as writer:
+            for _ in batches(writer, pieces):
+                writer.write(_native.Blocking(self, left()))
+            return writer.commit(_native.Blocking(self, left()))
+
+    def read_shuffle(
+        self, shuffle: Shuffle, partition: int, timeout: float | None = None
+    ) -> Partition:
+        """Waits for every producer, and yields (producer, view): in their order, then as written.
+
+        Let go of each view when done with it, and the partition may exceed the store. If pieces are
+        lost, it raises ObjectLost, whose `producers` are to be run again. `timeout` is for each step.
+        """
+        reader = _native.PieceReader(self, shuffle, partition)
+        return Partition(reader, _native.Blocking(self, timeout))
+
+    def free_shuffle(self, shuffle: Shuffle, timeout: float | None = None) -> None:
+        """Frees what every attempt has saved. Later calls on it raise JobEnded."""
+        _native.free_shuffle(_native.Blocking(self, timeout), shuffle)
+
     def put_value(
         self,
         value: object,
@@ -121,14 +169,13 @@ class Store(_native.Store):
         """
         if columns is None or not isinstance(ref, Ref):
             return values.loads(self.get(ref, timeout, verify=verify), writable=writable)
-        began = time.monotonic()
+        left = countdown(timeout)
         reading = read_columns(ref.size, columns, writable=writable)
         try:
             ranges = next(reading)
             while True:
-                left = timeout and timeout - min(max(timeout, 0), time.monotonic() - began)
                 wanted = [(ref, *each) for each in ranges]
-                ranges = reading.send(self.get_ranges(wanted, left, verify=verify))
+                ranges = reading.send(self.get_ranges(wanted, left(), verify=verify))
         except StopIteration as end:
             return end.value
 

@@ -425,8 +425,16 @@ Result<Ref> Client::put_joined(std::span<const Bytes> parts, const PutOptions& o
 
 std::vector<Result<Ref>> Client::put_many_joined(std::span<const std::span<const Bytes>> objects,
                                                  const PutOptions& options) {
-  const std::vector homes(objects.size(), state_->session->address());
-  return save_objects(state_->session, Sources::each_joined(objects), homes, options);
+  return scatter_joined(objects, std::vector(objects.size(), state_->session->address()), options);
+}
+
+std::vector<Result<Ref>> Client::scatter_joined(std::span<const std::span<const Bytes>> objects,
+                                                std::span<const Address> nodes,
+                                                const PutOptions& options) {
+  if (const auto fits = check_one_node_each(objects.size(), nodes.size()); !fits) {
+    return {objects.size(), Result<Ref>(fail(fits.error()))};
+  }
+  return save_objects(state_->session, Sources::each_joined(objects), nodes, options);
 }
 
 struct PendingPut::State {

@@ -1,0 +1,34 @@
+# A shuffle is a child job, whose packs wait where they will be read
+
+January 2027. It stands.
+
+## The problem
+Every ref travelled through the driver. A shuffle of 500 by 500 pieces took 18 to 24 s and 622 MB with `Driver`, where passing the bytes themselves took 2 to 3 s. A retried producer left its pieces twice, and nothing said which piece was which.
+
+## Whose are the packs?
+`free_shuffle` must free what dead attempts have left, a straggler must not commit into a later shuffle of the name, and the catalog's work must grow with producers plus readers.
+
+| Option | Why, or why not |
+|---|---|
+| A key for each pack, written under a guard that names the shuffle's generation | The catalog gets a record for each producer and reading node. An attempt that dies between a put and its key still leaks |
+| A key for each batch, which owns a range of numbers | Few records, but the same leak, and a new kind of record |
+| A mark on shares, and a free of all shares with that mark | A second way for shares to end, which every holder must hear of |
+| **A child job,** which the catalog finds by its parent and label | Its id is the generation. Its end already frees everything, removes its keys, wakes its waiters and refuses late puts. It took about 90 lines |
+
+A child has its parent's copies, quota and time of last use, and its counts are added to the parent's. Its objects are not in the parent's `refs`, so a lost pack does not spoil that list. It is a tenant of its own when stores are short of room.
+
+## The commit
+A producer saves its packs, and then names a manifest with the key `p/PRODUCER`. The first attempt wins. The key's tag is a digest of the pieces, which depends on their order within each partition and on nothing else.
+
+- **An equal digest always replaces the manifest,** and frees the old packs. To look first whether those are lost would cost a timeout, and would miss damage. A reader that meets a freed pack finds the pieces anew, and skips as many as it has given.
+- The rerun first reads a byte of each of its own packs. Otherwise a straggler whose packs had died while it waited would replace sound ones.
+- **Another digest** reads a byte of each of the winner's packs, to choose between `False` and `KeyExists`.
+
+## The index
+If each reader listed the keys, the catalog would send producers times readers refs. So whoever commits last lists them once, and saves the list as an object. A reader asks the catalog one question, or three if it has to wait.
+If the last producer dies first, readers lose patience in rounds of doubling size, by their partitions' numbers, and one of them saves the index.
+
+An index with each reader's row would save readers a step, but one worker would have to read all the manifests: 2 GB for 32,000 producers and 1,000 nodes. So each reader takes its own row from each manifest, as a range. Small manifests are fetched whole, and the node's other readers then find them cached.
+
+## Checks
+A local range is checked by hashing the blocks around it, which is 60 KiB for an entry of 32 bytes. The writer hashes each piece for the digest anyway. So entries and pieces carry checksums of their own, and a reader hashes only its own bytes. After a mismatch it reads again with the store's checks, which drop the damaged copy.

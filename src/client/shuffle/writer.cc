@@ -1,0 +1,367 @@
+// One attempt of a producer: its packs, where they go, and its commit.
+#include <algorithm>
+#include <deque>
+
+#include "client/client_state.h"
+#include "client/shuffle/steps.h"
+
+namespace plasmid {
+namespace shuffles {
+namespace {
+
+constexpr int kMostPlacings = 4;
+// Tidying up after an earlier attempt is not worth a wait for a dead node.
+constexpr Duration kTimeToTidy = std::chrono::seconds(1);
+
+struct HashedPiece : ShufflePiece {
+  std::uint64_t checksum;
+};
+
+// The parts of one pack. They point into it, and into its pieces.
+class Pack {
+ public:
+  // REQUIRES: the pieces are all of `group`, and those of each partition are together.
+  Pack(const Shuffle& shuffle, std::uint32_t group, std::span<const HashedPiece> pieces)
+      : group_(group), entries_(slots_of(shuffle)), table_(pieces.size()) {
+    add(std::as_bytes(std::span(entries_)), 0);
+    for (std::size_t first = 0, end = 0; first < pieces.size(); first = end) {
+      while (end < pieces.size() && pieces[end].partition == pieces[first].partition) ++end;
+      entries_[pieces[first].partition / groups_of(shuffle)] = add_partition(
+          pieces.subspan(first, end - first), std::span(table_).subspan(first, end - first));
+    }
+    for (std::uint32_t partition = group; PackEntry & entry : entries_) {
+      entry.check = entry.check_for(partition);
+      partition += groups_of(shuffle);
+    }
+  }
+
+  std::uint32_t group() const { return group_; }
+  std::uint64_t size() const { return size_; }
+  std::span<const Bytes> parts() const { return parts_; }
+
+ private:
+  PackEntry add_partition(std::span<const HashedPiece> pieces, std::span<PieceEntry> table) {
+    const std::uint64_t offset = size_;
+    add(std::as_bytes(table), offset);
+    for (auto entry = table.begin(); const HashedPiece& piece : pieces) {
+      entry->length = piece.bytes.size();
+      const std::uint64_t place = entry->place_after(size_);
+      entry++->check = PieceEntry::check_for(piece.checksum, place);
+      add(piece.bytes, place);
+    }
+    return {offset, size_ - offset, pieces.size()};
+  }
+
+  void add(Bytes bytes, std::uint64_t place) {
+    static constexpr std::array<std::byte, kGranule> kPadding{};
+    if (place > size_) parts_.push_back(std::span(kPadding).first(place - size_));
+    if (!bytes.empty()) parts_.push_back(bytes);
+    size_ = place + bytes.size();
+  }
+
+  std::uint32_t group_;
+  std::vector<PackEntry> entries_;
+  std::vector<PieceEntry> table_;
+  std::vector<Bytes> parts_;
+  std::uint64_t size_ = 0;
+};
+
+// A pack goes to the node that will read it, unless that would be likely to fill if every producer
+// did the same. Then it goes to whichever node has had least from this producer.
+class Placer {
+ public:
+  Placer(const Session& session, const Shuffle& shuffle, std::uint32_t producer)
+      : session_(session), shuffle_(shuffle), producer_(producer) {}
+
+  std::vector<Address> place(std::span<const Pack* const> packs) {
+    const std::vector<Address> nodes = usable_nodes();
+    const Set<Address> usable(nodes.begin(), nodes.end());
+    std::uint64_t all = 0;
+    for (const auto& [node, bytes] : placed_) all += bytes;
+    for (const Pack* pack : packs) all += pack->size();
+    const std::uint64_t most =
+        std::max(session_.capacity() / 4 / shuffle_.producers, all / nodes.size() * 3 / 2);
+    std::vector<Address> homes;
+    for (const Pack* pack : packs) {
+      const Address& best = shuffle_.nodes[pack->group()];
+      const bool fits = usable.contains(best) && placed_[best] + pack->size() <= most;
+      homes.push_back(fits ? best : emptiest_of(nodes));
+      placed_[homes.back()] += pack->size();
+    }
+    return homes;
+  }
+
+  void avoid(const Address& node) { avoided_.insert(node); }
+  bool has_nodes_left() const { return !avoided_.contains(usable_nodes().front()); }
+
+ private:
+  std::vector<Address> usable_nodes() const {
+    std::vector<Address> nodes = members_up(session_);
+    std::erase_if(nodes, [this](const Address& node) { return avoided_.contains(node); });
+    return nodes.empty() ? members_up(session_) : nodes;
+  }
+
+  // Of a few, which each producer takes from another place in the list.
+  const Address& emptiest_of(const std::vector<Address>& nodes) {
+    constexpr int kChoices = 8;
+    const std::size_t first = hash_numbers(producer_, ++picks_) % nodes.size();
+    const Address* best = &nodes[first];
+    for (std::size_t i = 1; i < kChoices; ++i) {
+      const Address& node = nodes[(first + i) % nodes.size()];
+      const std::uint64_t least = placed_[*best];
+      if (placed_[node] < least) best = &node;
+    }
+    return *best;
+  }
+
+  const Session& session_;
+  const Shuffle& shuffle_;
+  const std::uint32_t producer_;
+  std::uint64_t picks_ = 0;
+  Map<Address, std::uint64_t> placed_;
+  Set<Address> avoided_;
+};
+
+std::vector<Ref> packs_in(Bytes manifest) {
+  std::vector<Ref> packs = load_all<Ref>(manifest);
+  std::erase_if(packs, [](const Ref& pack) { return pack.size == 0; });
+  return packs;
+}
+
+// The pieces of each group, in packs of at most `largest` bytes or of one piece. Each producer
+// begins with another group, so that they do not all send to one node at once.
+std::deque<Pack> pack_up(const Shuffle& shuffle, std::uint32_t producer,
+                         std::span<HashedPiece> pieces, std::uint64_t largest) {
+  const std::uint32_t groups = groups_of(shuffle);
+  const auto group_at = [&](std::size_t i) { return pieces[i].partition % groups; };
+  std::ranges::stable_sort(pieces, {}, [&](const HashedPiece& piece) {
+    return std::pair((piece.partition + groups - (producer % groups)) % groups, piece.partition);
+  });
+  std::deque<Pack> packs;
+  for (std::size_t first = 0, end = 0; first < pieces.size(); first = end) {
+    for (std::uint64_t bytes = 0; end < pieces.size() && group_at(end) == group_at(first); ++end) {
+      bytes += pieces[end].bytes.size() + sizeof(PieceEntry);
+      if (end > first && bytes > largest) break;
+    }
+    packs.emplace_back(shuffle, group_at(first), pieces.subspan(first, end - first));
+  }
+  return packs;
+}
+
+}  // namespace
+
+class Attempt {
+ public:
+  Attempt(Client& client, const Session& session, Shuffle shuffle, std::uint32_t producer)
+      : client_(client),
+        capacity_(session.capacity()),
+        shuffle_(std::move(shuffle)),
+        producer_(producer),
+        placer_(session, shuffle_, producer) {}
+  Attempt(const Attempt&) = delete;
+  Attempt& operator=(const Attempt&) = delete;
+  ~Attempt() {
+    std::erase_if(packs_, [](const Ref& pack) { return pack.size == 0; });
+    if (!packs_.empty()) std::ignore = client_.start_free(packs_);
+  }
+
+  std::uint64_t batch_bytes() const { return std::clamp(capacity_ / 4, kMiB, 128 * kMiB); }
+
+  template <class Step>
+  auto take_step(const Wait& wait, Step step) -> std::invoke_result_t<Step, Steps&> {
+    Steps steps(client_, shuffle_, wait);
+    if (std::exchange(is_over_, true))
+      return fail_in(shuffle_,
+                     {ErrorCode::kInvalidArgument, "the attempt has committed or failed"});
+    auto result = step(steps);
+    if (!result) return fail_in(shuffle_, result.error());
+    return result;
+  }
+
+  Result<> write(std::span<const ShufflePiece> pieces, Steps& steps);
+  Result<bool> commit(Steps& steps);
+
+ private:
+  Result<> save(const std::deque<Pack>& packs, Steps& steps);
+  std::vector<Ref> make_manifest() const;
+  Result<std::optional<Keyed>> offer(const ObjectId& replaces, Steps& steps);
+  Result<> mend(const Keyed& first, Steps& steps);
+  Result<> probe(std::span<const Ref> packs, Steps& steps);
+
+  Client& client_;
+  const std::uint64_t capacity_;
+  const Shuffle shuffle_;
+  const std::uint32_t producer_;
+  Placer placer_;
+  std::vector<Ref> packs_;  // While they are this attempt's to free. One that failed is zeros.
+  std::vector<std::uint32_t> groups_;  // Of `packs_`.
+  // It depends on the order within each partition, but not on batches, packs or nodes.
+  KeyTag digest_{};
+  Map<std::uint32_t, std::uint64_t> counts_;
+  bool is_over_ = false;
+};
+
+Result<> Attempt::write(std::span<const ShufflePiece> pieces, Steps& steps) {
+  std::vector<HashedPiece> hashed;
+  hashed.reserve(pieces.size());
+  for (const ShufflePiece& piece : pieces) {
+    if (auto valid = check_number("partition", piece.partition, shuffle_.partitions); !valid)
+      return valid;
+    const std::uint64_t checksum = checksum_of(piece.bytes);
+    const std::uint64_t number = counts_[piece.partition]++;
+    digest_[0] += hash_numbers(piece.partition, number, checksum);
+    digest_[1] += hash_numbers(piece.partition, number, checksum, piece.bytes.size());
+    hashed.push_back({piece, checksum});
+  }
+  const std::uint64_t largest = std::clamp(capacity_ / 32, 64 * kKiB, 64 * kMiB);
+  const Result<> saved = save(pack_up(shuffle_, producer_, hashed, largest), steps);
+  is_over_ = !saved;
+  return saved;
+}
+
+// Packs that a full or silent node has not taken go to others.
+Result<> Attempt::save(const std::deque<Pack>& packs, Steps& steps) {
+  const std::size_t first = packs_.size();
+  packs_.resize(first + packs.size());
+  for (const Pack& pack : packs) groups_.push_back(pack.group());
+  for (int placings = 1;; ++placings) {
+    std::vector<const Pack*> unsaved;
+    std::vector<std::span<const Bytes>> objects;
+    std::vector<Ref*> refs;
+    for (std::size_t i = 0; i < packs.size(); ++i) {
+      if (packs_[first + i].size != 0) continue;
+      unsaved.push_back(&packs[i]);
+      objects.push_back(packs[i].parts());
+      refs.push_back(&packs_[first + i]);
+    }
+    if (unsaved.empty()) return {};
+    const std::vector<Address> homes = placer_.place(unsaved);
+    const auto made =
+        client_.scatter_joined(objects, homes, {.wait = steps.wait(), .job = shuffle_.job});
+    const auto is_of_node = [](const Error& error) {
+      return error.code == ErrorCode::kStoreFull || error.code == ErrorCode::kNodeUnreachable;
+    };
+    const Error* error = nullptr;
+    for (std::size_t i = 0; i < made.size(); ++i) {
+      *refs[i] = made[i].value_or(Ref{});
+      if (made[i]) continue;
+      placer_.avoid(homes[i]);
+      if (error == nullptr || is_of_node(*error)) error = &made[i].error();
+    }
+    if (error != nullptr &&
+        (!is_of_node(*error) || placings == kMostPlacings || !placer_.has_nodes_left())) {
+      return fail(*error);
+    }
+  }
+}
+
+std::vector<Ref> Attempt::make_manifest() const {
+  std::vector<std::size_t> counts(groups_of(shuffle_));
+  for (const std::uint32_t group : groups_) ++counts[group];
+  const std::size_t width = std::ranges::max(counts);
+  std::vector<Ref> manifest(width * counts.size());
+  for (std::size_t i = packs_.size(); i-- > 0;)
+    manifest[(groups_[i] * width) + --counts[groups_[i]]] = packs_[i];
+  return manifest;
+}
+
+// Gives the attempt that is in the way, if this one has not got the key. Unless it is known to have
+// lost, its packs may be in use, and are left for the shuffle's end.
+Result<std::optional<Keyed>> Attempt::offer(const ObjectId& replaces, Steps& steps) {
+  const std::vector<Ref> manifest = make_manifest();
+  const Result<Ref> ref = steps.put(std::as_bytes(std::span(manifest)));
+  if (!ref) return fail(ref.error());
+  std::vector<Ref> packs = std::exchange(packs_, {});
+  const Result<Keyed> named = steps.name({key_of(producer_), *ref, digest_, replaces});
+  if (!named) return fail(named.error());
+  if (named->ref != *ref) {
+    packs_ = std::move(packs);
+    return *named;
+  }
+  std::ignore = steps.renew_index_if_complete();  // Readers can do without.
+  return std::nullopt;
+}
+
+Result<> Attempt::probe(std::span<const Ref> packs, Steps& steps) {
+  std::vector<RefRange> bytes;
+  for (const Ref& pack : packs) bytes.push_back({pack, {0, 1}});
+  for (const Result<View>& view : client_.get_ranges(bytes, {steps.wait()})) {
+    if (!view) return fail(view.error());
+  }
+  return {};
+}
+
+// The same pieces take the place of the first attempt's, since only to read all of those would show
+// that they are sound. But a straggler's own packs may have been lost while it waited.
+Result<> Attempt::mend(const Keyed& first, Steps& steps) {
+  if (Result<> is_whole = probe(packs_, steps); !is_whole) return is_whole;
+  const Result<View> manifest = client_.get(first.ref, {steps.wait(kTimeToTidy)});
+  return offer(first.ref.id, steps).map([&](const std::optional<Keyed>& rival) {
+    if (rival || !manifest) return;
+    std::ignore = client_.free(packs_in(manifest->bytes()), steps.wait(kTimeToTidy));
+  });
+}
+
+Result<bool> Attempt::commit(Steps& steps) {
+  const Result<std::optional<Keyed>> first = offer({}, steps);
+  if (!first || !*first) return first.map([](const auto& /*none*/) { return true; });
+  const bool is_same = (*first)->tag == digest_;
+  if (is_same) {
+    const Result<> mended = mend(**first, steps);
+    if (mended || !is_loss(mended.error())) return mended.map([] { return false; });
+  }
+  const Result<> is_whole =
+      client_.get((*first)->ref, {steps.wait()}).and_then([&](const View& manifest) {
+        return probe(packs_in(manifest.bytes()), steps);
+      });
+  // If they were freed, a rerun has just taken their place.
+  if (is_whole || is_whole.error().code == ErrorCode::kObjectFreed) return false;
+  if (is_same || !is_loss(is_whole.error())) return fail(is_whole.error());
+  return fail(
+      {ErrorCode::kKeyExists,
+       fmt::format("producer {} wrote other pieces before, which readers may have seen, and "
+                   "those are lost ({}); free the shuffle, and run all its producers again",
+                   producer_, is_whole.error().message),
+       {},
+       std::make_shared<Ref>((*first)->ref)});
+}
+
+}  // namespace shuffles
+
+struct ShuffleWriter::State : shuffles::Attempt {
+  using Attempt::Attempt;
+};
+
+ShuffleWriter::ShuffleWriter(std::unique_ptr<State> state) : state_(std::move(state)) {}
+ShuffleWriter::ShuffleWriter(ShuffleWriter&&) noexcept = default;
+ShuffleWriter& ShuffleWriter::operator=(ShuffleWriter&&) noexcept = default;
+ShuffleWriter::~ShuffleWriter() = default;
+
+std::uint64_t ShuffleWriter::batch_bytes() const { return state_->batch_bytes(); }
+
+Result<> ShuffleWriter::write(std::span<const ShufflePiece> pieces, const Wait& wait) {
+  return state_->take_step(wait,
+                           [&](shuffles::Steps& steps) { return state_->write(pieces, steps); });
+}
+
+Result<bool> ShuffleWriter::commit(const Wait& wait) {
+  return state_->take_step(wait, [&](shuffles::Steps& steps) { return state_->commit(steps); });
+}
+
+Result<ShuffleWriter> Client::start_write_shuffle(const Shuffle& shuffle, std::uint32_t producer) {
+  const Result<> valid = shuffles::check_shuffle(shuffle).and_then(
+      [&] { return shuffles::check_number("producer", producer, shuffle.producers); });
+  if (!valid) return shuffles::fail_in(shuffle, valid.error());
+  return ShuffleWriter(
+      std::make_unique<ShuffleWriter::State>(*this, *state_->session, shuffle, producer));
+}
+
+Result<bool> Client::write_shuffle(const Shuffle& shuffle, std::uint32_t producer,
+                                   std::span<const ShufflePiece> pieces, const Wait& wait) {
+  const shuffles::Steps steps(*this, shuffle, wait);
+  return start_write_shuffle(shuffle, producer).and_then([&](ShuffleWriter writer) {
+    return writer.write(pieces, steps.wait()).and_then([&] { return writer.commit(steps.wait()); });
+  });
+}
+
+}  // namespace plasmid

@@ -1,0 +1,138 @@
+"""Records what producers and readers do while nodes and the catalog fail, and checks the record."""
+
+import contextlib
+import itertools
+import random
+import threading
+import time
+from dataclasses import dataclass, field
+
+import pytest
+
+import plasmid
+from faults import TIMEOUT
+from support import KIB, PATIENCE_SECONDS, in_parallel, wait_until, wait_until_empty
+
+NODES, PRODUCERS, PARTITIONS, ROUNDS = 5, 6, 7, 8
+PASSING = (plasmid.NodeUnreachable, plasmid.ObjectLost, plasmid.Timeout)
+
+
+class Died(Exception):
+    pass
+
+
+def pieces_of(number: int, producer: int, variant: int) -> list[tuple[int, bytes]]:
+    """Every partition gets a piece that tells which variant wrote it."""
+    dice = random.Random(f"{number} {producer} {variant}")
+    places = [*range(PARTITIONS), *dice.choices(range(PARTITIONS), [20, *[1] * 6], k=30)]
+    return [(to, bytes([variant]) + dice.randbytes(dice.randrange(200 * KIB))) for to in places]
+
+
+@dataclass
+class History:
+    writes: list = field(default_factory=list)  # (producer, variant, outcome)
+    reads: list = field(default_factory=list)  # (partition, pieces, whether it reached the end)
+
+
+class Round:
+    def __init__(self, cluster, job: plasmid.Job, number: int) -> None:
+        self.cluster, self.job, self.number, self.history = cluster, job, number, History()
+
+    def persist(self, call):
+        """Makes the call from one random node after another, as a runtime would."""
+        deadline = time.monotonic() + PATIENCE_SECONDS
+        while True:
+            try:
+                with plasmid.connect(random.choice(self.cluster.nodes).socket, TIMEOUT) as store:
+                    return call(store, store.shuffle(self.job, "s", PRODUCERS, PARTITIONS))
+            except PASSING:
+                assert time.monotonic() < deadline
+
+    def write(self, producer: int, variant: int, dies: bool = False) -> None:
+        def pieces():
+            yield from pieces_of(self.number, producer, variant)
+            if dies:
+                raise Died
+
+        def attempt(store, shuffle) -> None:
+            outcome = "unknown"
+            try:
+                outcome = store.write_shuffle(shuffle, producer, pieces())
+            except (plasmid.KeyExists, Died):
+                outcome = False
+            finally:
+                self.history.writes.append((producer, variant, outcome))
+
+        self.persist(attempt)
+
+    def read(self, partition: int) -> None:
+        def attempt(store, shuffle) -> None:
+            pieces, seen, is_whole = store.read_shuffle(shuffle, partition), [], False
+            try:
+                while not is_whole:
+                    try:
+                        seen.extend((producer, bytes(view)) for producer, view in pieces)
+                        is_whole = True
+                    except plasmid.ObjectLost as error:
+                        assert error.producers
+                        for producer, variant in itertools.product(error.producers, (0, 1)):
+                            self.write(producer, variant)
+            finally:
+                self.history.reads.append((partition, seen, is_whole))
+
+        self.persist(attempt)
+
+    def run(self) -> None:
+        attempts = itertools.product(range(PRODUCERS), [(0,), (0,), (1,), (2, True)])
+        calls = [lambda p=p, how=how: self.write(p, *how) for p, how in attempts]
+        calls += [lambda p=p: self.read(p) for p in [*range(PARTITIONS)] * 2]
+        in_parallel(*random.sample(calls, len(calls)))
+        self.persist(lambda store, shuffle: store.free_shuffle(shuffle))
+
+    def check(self) -> None:
+        whole = next(seen for _, seen, is_whole in self.history.reads if is_whole)
+        winners = {producer: data[0] for producer, data in whole}
+        written = [pieces_of(self.number, p, winners[p]) for p in range(PRODUCERS)]
+        for partition, seen, is_whole in self.history.reads:
+            right = [
+                (p, data) for p, own in enumerate(written) for to, data in own if to == partition
+            ]
+            assert seen == (right if is_whole else right[: len(seen)])
+        for producer, winner in winners.items():
+            own = [(v, outcome) for p, v, outcome in self.history.writes if p == producer]
+            assert [v for v, outcome in own if outcome is True] in ([], [winner])
+            assert winner != 2 and {(winner, True), (winner, "unknown")} & {*own}
+
+
+@contextlib.contextmanager
+def faults_in(cluster):
+    stop = threading.Event()
+
+    def strike() -> None:
+        while not stop.wait(random.uniform(0, 0.6)):
+            victim = random.choice([*cluster.nodes, cluster.catalog])
+            freezes = victim is not cluster.catalog and random.random() < 0.3
+            victim.freeze() if freezes else victim.kill()
+            time.sleep(random.uniform(0, 0.7 * TIMEOUT))
+            victim.thaw() if freezes else victim.restart()
+            stop.wait(TIMEOUT)
+
+    (thread := threading.Thread(target=strike)).start()
+    try:
+        yield
+    finally:
+        stop.set()
+        thread.join()
+
+
+@pytest.mark.parametrize("copies", [1, 2])
+def test_every_reader_sees_one_attempt_of_each_producer_under_faults(start_cluster, copies):
+    cluster = start_cluster(NODES, store="128MiB", timeout=TIMEOUT)
+    job = cluster.connect(0).job("j", copies=copies, detached=True)
+    for number in range(ROUNDS):
+        with faults_in(cluster):
+            (round_ := Round(cluster, job, number)).run()
+        round_.check()
+    stores = [cluster.connect(index) for index in range(NODES)]
+    wait_until(lambda: all(len(store.nodes()) == NODES for store in stores), "all nodes are up")
+    wait_until_empty(*stores)
