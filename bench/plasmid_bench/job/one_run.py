@@ -11,6 +11,7 @@ import numpy as np
 
 from plasmid_bench import harm, machine, wire
 from plasmid_bench.cluster import Cluster, store_for
+from plasmid_bench.job.as_shuffle import start_workers
 from plasmid_bench.job.on_ray import RayCluster
 from plasmid_bench.job.roles import Driver, Producer, Task
 from plasmid_bench.job.workload import DRIVER, Job, Workload
@@ -55,16 +56,20 @@ def store_sizes(workload: Workload, batch: int) -> list[int]:
 def measure(
     network: Network | Loopback, workload: Workload, options: Namespace, variant: str
 ) -> Figures:
-    """Runs the workload once: on "plasmid", on "ray", or on Plasmid with the profile's fault."""
+    """Runs the workload once: on "plasmid", as a "shuffle", on "ray", or with its fault."""
     profile, memory_before = workload.profile, machine.available_memory()
     with _start_cluster(network, workload, options, variant) as cluster:
-        crews = [start_crew(cluster, workload, job, options) for job in workload.jobs]
+        if variant == "shuffle":
+            crews = [Crew(*start_workers(cluster, workload, job), []) for job in workload.jobs]
+        else:
+            crews = [start_crew(cluster, workload, job, options) for job in workload.jobs]
         cluster.wait_for_workers()
         if workload.warm:
             progress("  fetching the index before the clock")
         for crew in crews:
             index = crew.driver.ask("index")
-            ask_all(crew.producers, "learn_job", crew.driver.ask("job"))
+            learners = crew.producers + (crew.tasks if variant == "shuffle" else [])
+            ask_all(learners, "learn_job", crew.driver.ask("job"))
             ask_all(crew.tasks + crew.victims, "learn_index", index, workload.warm)
         if options.against:
             _wait_for_idle_links(network, profile.nodes)

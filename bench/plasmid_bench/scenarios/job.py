@@ -92,6 +92,7 @@ def add_options(add: Callable[..., object]) -> None:
         help="follow each run with the same on Ray, on Open MPI (both then move only the index),"
         " or over bare TCP",
     )
+    add("--shuffle", action="store_true", help="follow each run with its arguments as a shuffle")
     add(
         "--mpi-algorithms",
         choices=on_mpi.ALGORITHMS,
@@ -139,6 +140,10 @@ def _choose_modes(profile: Profile, options: Namespace) -> list[str]:
 
 def _choose_variants(profile: Profile, options: Namespace, hosts: Hosts | None) -> dict[str, str]:
     """What takes turns at each workload: its key in the JSON, and its name in the tables."""
+    if options.shuffle:
+        if hosts or options.against or profile.fault or not profile.job_copies:
+            raise BenchError("--shuffle takes none of --hosts, --against, --fault and --no-job")
+        return {"plasmid": "the job", "shuffle": "a shuffle"}
     if not options.against:
         return {"plasmid": "clean", profile.fault: profile.fault} if profile.fault else _PLASMID
     if hosts or not profile.rate:
@@ -164,7 +169,7 @@ def _on_this_machine(profile: Profile, options: Namespace) -> Iterator[_Measure]
     ) as network:
 
         def measure(number: int, warm: bool, variant: str) -> one_run.Figures:
-            is_peer = variant not in ("plasmid", profile.fault)  # A peer keeps one copy.
+            is_peer = variant not in ("plasmid", "shuffle", profile.fault)  # A peer keeps one copy.
             own = dataclasses.replace(profile, job_copies=None) if is_peer else profile
             workload = Workload(own, options.seed, number, warm=warm)
             if variant == "tcp":
