@@ -3,23 +3,20 @@
     .venv/bin/pip install ray pyarrow && .venv/bin/python examples/pipeline.py
 
 On a real cluster, run `plasmid node` on each machine, give `ray start` its $PLASMID_SOCKET, and
-keep only on_plasmid(). The rest starts a cluster on this machine, and can break it on purpose.
+keep only on_plasmid() and its tasks. The rest starts a cluster on this machine, and can break it.
 """
 
 import argparse
 import contextlib
-import dataclasses
-import logging
 import os
 import sys
 import threading
 import time
 from collections.abc import Callable, Iterator
-from pathlib import Path
 
-# Ray reads these as it is imported: stay on loopback, and send no usage statistics.
-os.environ["RAY_ENABLE_WINDOWS_OR_OSX_CLUSTER"] = "0"
-os.environ["RAY_USAGE_STATS_ENABLED"] = "0"
+# Ray reads these as it is imported: stay on loopback, send no statistics, and find variants.
+os.environ.update(RAY_ENABLE_WINDOWS_OR_OSX_CLUSTER="0", RAY_USAGE_STATS_ENABLED="0")
+os.environ.update(PYTHONPATH=sys.path[0])
 
 import ray
 import variants
@@ -28,93 +25,87 @@ from variants import Calls, Index, Sizes
 
 import plasmid
 
-NODES, WORKERS, STORE_BYTES = 4, 2, 700 << 20
+NODES, WORKERS = 4, 2
 SPREAD = ray.remote(scheduling_strategy="SPREAD")
 
 
-def on_plasmid(sizes: Sizes, index: Index) -> list[Calls]:
-    simulate = SPREAD(plasmid.task(variants.simulate)).remote
-    align = SPREAD(plasmid.task(variants.align, split=True)).remote
-    call = SPREAD(plasmid.task(variants.call)).remote
-    with plasmid.connect() as store, store.job("variants", copies=2) as job:
-        driver = plasmid.Driver(store, job)
-        shared = driver.put(index, everywhere=True)
-        reads = (driver.submit(simulate, sizes, batch) for batch in range(sizes.batches))
-        regions = zip(*[driver.submit(align, sizes, shared, each) for each in reads], strict=True)
-        calls = [driver.submit(call, sizes, r, *parts) for r, parts in enumerate(regions)]
-        return driver.get(calls)
+@SPREAD
+def align(sizes: Sizes, index: plasmid.Ref, shuffle: plasmid.Shuffle, batch: int) -> None:
+    store = plasmid.tasks.connection()
+    tables = variants.align(sizes, store.get_value(index), batch)
+    store.write_shuffle(shuffle, batch, list(enumerate(map(plasmid.arrow.to_piece, tables))))
 
 
-def on_ray_alone(sizes: Sizes, index: Index) -> list[Calls]:
-    simulate, call = SPREAD(variants.simulate).remote, SPREAD(variants.call).remote
-    align = ray.remote(num_returns=sizes.regions)(variants.align).remote
-    shared = ray.put(index)
-    reads = (simulate(sizes, batch) for batch in range(sizes.batches))
-    regions = zip(*[align(sizes, shared, each) for each in reads], strict=True)
-    return ray.get([call(sizes, r, *parts) for r, parts in enumerate(regions)])
+@SPREAD
+def call(sizes: Sizes, shuffle: plasmid.Shuffle, region: int) -> Calls:
+    pieces = plasmid.tasks.connection().read_shuffle(shuffle, region)
+    return variants.call(sizes, region, plasmid.arrow.concat(pieces))
 
 
-@ray.remote(max_retries=0, scheduling_strategy="SPREAD")
-def warm_up() -> int:
-    variants.simulate(Sizes(genome=1000, reads=1), 0)
-    time.sleep(1)  # So that each call takes another worker.
-    return os.getpid()
+def on_plasmid(sizes: Sizes, index: Index, copies: int) -> list[Calls]:
+    with plasmid.connect() as store, store.job("variants", copies=copies) as job:
+        shared = store.put_value(index, job=job)
+        shuffle = store.shuffle(job, "by-region", sizes.batches, sizes.regions)
+        batches, calls = set(range(sizes.batches)), {}
+        while batches:  # At first all, and then those whose pieces were lost.
+            ray.get([align.remote(sizes, shared, shuffle, batch) for batch in batches])
+            batches, left = set(), set(range(sizes.regions)) - set(calls)
+            for region, task in [(r, call.remote(sizes, shuffle, r)) for r in left]:
+                try:
+                    calls[region] = ray.get(task)
+                except plasmid.ObjectLost as error:
+                    batches.update(error.producers)
+        return [calls[region] for region in range(sizes.regions)]
+
+
+def on_ray_alone(sizes: Sizes, index: Index, _copies: int) -> list[Calls]:
+    split, shared = ray.remote(num_returns=sizes.regions)(variants.align).remote, ray.put(index)
+    regions = zip(*[split(sizes, shared, batch) for batch in range(sizes.batches)], strict=True)
+    join = SPREAD(variants.call).remote
+    return ray.get([join(sizes, region, *parts) for region, parts in enumerate(regions)])
 
 
 @contextlib.contextmanager
-def machines(store_bytes: int, with_plasmid: bool) -> Iterator[dict[str, Callable[[], None]]]:
-    """Gives the ways to break them. The first is the driver's, and runs no tasks."""
+def machines(size: int, ray_alone: bool) -> Iterator[Callable[[], None]]:
+    """Gives a way to kill the last. The first is the driver's, and runs no tasks."""
     with contextlib.ExitStack() as stack:
-        nodes = []
-        if with_plasmid:
-            nodes = stack.enter_context(plasmid.LocalCluster(NODES, store=store_bytes)).nodes
+        ours = stack.enter_context(
+            plasmid.LocalCluster(NODES, store=1 << 24 if ray_alone else size)
+        )
         stack.callback((cluster := Cluster()).shutdown)
-        for number in range(NODES):
-            os.environ["PLASMID_SOCKET"] = str(nodes[number].socket) if nodes else ""
-            last = cluster.add_node(
-                num_cpus=WORKERS if number else 0,
-                object_store_memory=80 << 20 if nodes else store_bytes,
-                include_dashboard=False,
-            )
-        os.environ["PLASMID_SOCKET"] = str(nodes[0].socket) if nodes else ""
-        ray.init(address=cluster.address, logging_level=logging.ERROR, log_to_driver=False)
+        options = {
+            "object_store_memory": size if ray_alone else 80 << 20,
+            "include_dashboard": False,
+        }
+        for number, node in enumerate(ours.nodes):
+            os.environ["PLASMID_SOCKET"] = str(node.socket)
+            last = cluster.add_node(num_cpus=WORKERS if number else 0, **options)
+        os.environ["PLASMID_SOCKET"] = str(ours.nodes[0].socket)
+        ray.init(address=cluster.address, logging_level="error", log_to_driver=False)
         stack.callback(ray.shutdown)
-        workers = ray.get([warm_up.remote() for _ in range(WORKERS * (NODES - 1))])
-
-        killed = []
-
-        def kill_machine() -> None:
-            for node in nodes[-1:]:
-                node.kill()
-                killed.append(node)
-            cluster.remove_node(last, allow_graceful=False)
-
-        yield {"worker": lambda: os.kill(workers[0], 9), "machine": kill_machine}
-        living = [plasmid.connect(node.socket) for node in nodes if node not in killed]
-        left = sum(store.stats()["store_primary_bytes"] for store in living)
+        ray.get([SPREAD(variants.warm_up).remote() for _ in range(WORKERS * (NODES - 1))])
+        yield lambda: (node.kill(), cluster.remove_node(last, allow_graceful=False))
+        left = sum(ours.connect(n).stats()["store_primary_bytes"] for n in range(NODES - 1))
         print(f"{left} bytes are left in Plasmid's stores")
 
 
 def main() -> bool:
     parser = argparse.ArgumentParser(description=__doc__.splitlines()[0])
     parser.add_argument("--ray-alone", action="store_true", help="use Ray's own store")
-    parser.add_argument("--kill", choices=["worker", "machine"])
+    parser.add_argument("--kill", choices=["machine"])
     parser.add_argument("--after", type=float, default=1.5, help="seconds before the kill")
-    parser.add_argument("--store", type=int, default=STORE_BYTES, help="bytes on each node")
-    for field in dataclasses.fields(Sizes):
-        parser.add_argument(f"--{field.name}", type=int, default=field.default)
+    for name, default in {"store": 700 << 20, "copies": 2, **vars(Sizes())}.items():
+        parser.add_argument(f"--{name}", type=int, default=default)
     options = parser.parse_args()
     sizes = Sizes(options.genome, options.batches, options.reads, options.regions)
     if sizes.regions < 2 or sizes.genome % sizes.regions:
         parser.error("--regions must be at least 2, and divide --genome")
-
-    os.environ["PYTHONPATH"] = str(Path(__file__).resolve().parent)  # Workers import variants.
     index = variants.build_index(sizes)
-    with machines(options.store, not options.ray_alone) as kills:
-        killer = threading.Timer(options.after, kills.get(options.kill, lambda: None))
+    with machines(options.store, options.ray_alone) as kill:
+        killer = threading.Timer(options.after, kill if options.kill else lambda: None)
         killer.start()
         began = time.monotonic()
-        calls = (on_ray_alone if options.ray_alone else on_plasmid)(sizes, index)
+        calls = (on_ray_alone if options.ray_alone else on_plasmid)(sizes, index, options.copies)
         seconds, is_right = time.monotonic() - began, variants.is_right(sizes, calls)
         print(f"the calls are {'right' if is_right else 'WRONG'}, after {seconds:.2f} s")
         killer.join()

@@ -2,6 +2,7 @@
 
 import dataclasses
 import functools
+import time
 
 import numpy as np
 import pyarrow as pa
@@ -62,8 +63,14 @@ def simulate(sizes: Sizes, batch: int) -> pa.Table:
     return to_table(bases, id=np.arange(sizes.reads) + batch * sizes.reads)
 
 
-def align(sizes: Sizes, index: Index, reads: pa.Table) -> list[pa.Table]:
+def warm_up() -> None:
+    simulate(Sizes(genome=1000, reads=1), 0)
+    time.sleep(1)  # So that each call takes another worker.
+
+
+def align(sizes: Sizes, index: Index, batch: int) -> list[pa.Table]:
     """One table for each region. A read that spans two regions goes to both."""
+    reads = simulate(sizes, batch)
     bases, ids = bases_of(reads), reads["id"].to_numpy()
     starts, reference = np.full(len(ids), -1, np.int32), windows(index["reference"], LENGTH)
     for offset in range(0, LENGTH - K, K):
