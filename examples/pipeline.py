@@ -8,6 +8,7 @@ keep only on_plasmid() and its tasks. The rest starts a cluster on this machine,
 
 import argparse
 import contextlib
+import logging
 import os
 import sys
 import threading
@@ -46,7 +47,7 @@ def on_plasmid(sizes: Sizes, index: Index, copies: int) -> list[Calls]:
     with plasmid.connect() as store, store.job("variants", copies=copies) as job:
         shared = store.put_value(index, job=job)
         shuffle = store.shuffle(job, "by-region", sizes.batches, sizes.regions)
-        batches, calls = set(range(sizes.batches)), {}
+        batches, calls = set(range(sizes.batches)), dict[int, Calls]()
         while batches:  # At first all, and then those whose pieces were lost.
             ray.get([align.remote(sizes, shared, shuffle, batch) for batch in batches])
             batches, left = set(), set(range(sizes.regions)) - set(calls)
@@ -79,12 +80,17 @@ def machines(size: int, ray_alone: bool) -> Iterator[Callable[[], None]]:
         }
         for number, node in enumerate(ours.nodes):
             os.environ["PLASMID_SOCKET"] = str(node.socket)
-            last = cluster.add_node(num_cpus=WORKERS if number else 0, **options)
+            last = cluster.add_node(True, num_cpus=WORKERS if number else 0, **options)
         os.environ["PLASMID_SOCKET"] = str(ours.nodes[0].socket)
-        ray.init(address=cluster.address, logging_level="error", log_to_driver=False)
+        ray.init(address=cluster.address, logging_level=logging.ERROR, log_to_driver=False)
         stack.callback(ray.shutdown)
         ray.get([SPREAD(variants.warm_up).remote() for _ in range(WORKERS * (NODES - 1))])
-        yield lambda: (node.kill(), cluster.remove_node(last, allow_graceful=False))
+
+        def kill() -> None:
+            node.kill()
+            cluster.remove_node(last, allow_graceful=False)
+
+        yield kill
         left = sum(ours.connect(n).stats()["store_primary_bytes"] for n in range(NODES - 1))
         print(f"{left} bytes are left in Plasmid's stores")
 

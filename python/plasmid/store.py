@@ -122,7 +122,7 @@ class Store(_native.Store):
         """Waits for every producer, and yields (producer, view): in their order, then as written.
 
         Let go of each view when done with it, and the partition may exceed the store. If pieces are
-        lost, it raises ObjectLost, whose `producers` are to be run again. `timeout` is for each step.
+        lost, it raises ObjectLost, whose `producers` are to be run again. `timeout` is for a step.
         """
         reader = _native.PieceReader(self, shuffle, partition)
         return Partition(reader, _native.Blocking(self, timeout))

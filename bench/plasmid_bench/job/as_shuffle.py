@@ -6,7 +6,7 @@ shuffle chooses where the bytes wait. It is made before the clock, as the job is
 
 import time
 from functools import partial
-from typing import TYPE_CHECKING
+from typing import Any
 
 import numpy as np
 
@@ -14,9 +14,6 @@ import plasmid
 from plasmid_bench.job.roles import Driver, Task, make_arguments
 from plasmid_bench.job.workload import DRIVER, Job, Profile, Workload
 from plasmid_bench.workers import Worker, sleep_until
-
-if TYPE_CHECKING:
-    from plasmid_bench.cluster import Cluster
 
 
 def _partition_of(profile: Profile, worker: int) -> int:
@@ -31,14 +28,14 @@ class _Driver(Driver):
     ) -> None:
         super().__init__(store, job=job, copies=profile.job_copies)
         self._shuffle = store.shuffle(
-            super().job(),
+            self._options["job"],
             "arguments",
             producers=len(profile.producers) * profile.workers,
             partitions=len(profile.tasks) * profile.workers,
             nodes=[names[node] for node in profile.tasks],
         )
 
-    def job(self) -> plasmid.Shuffle:
+    def job(self) -> Any:
         return self._shuffle
 
 
@@ -62,10 +59,8 @@ class _Producer:
 
 
 class _Task(Task):
-    def __init__(
-        self, store: plasmid.Store, *, profile: Profile, worker: int, **rest: object
-    ) -> None:
-        super().__init__(store, worker=worker, mailbox=None, eager=False, **rest)
+    def __init__(self, store: plasmid.Store, *, profile: Profile, worker: int, **rest: Any) -> None:
+        super().__init__(store, worker=worker, eager=False, **{"mailbox": None, **rest})
         self._partition = _partition_of(profile, worker)
 
     def learn_job(self, shuffle: plasmid.Shuffle) -> None:
@@ -81,7 +76,7 @@ class _Task(Task):
 
 
 def start_workers(
-    cluster: "Cluster", workload: Workload, job: Job
+    cluster: Any, workload: Workload, job: Job
 ) -> tuple[Worker, list[Worker], list[Worker]]:
     """Forks one job's driver, producers and tasks."""
     profile, delays = workload.profile, workload.start_delays.tolist()

@@ -81,6 +81,12 @@ def add_options(add: Callable[..., object]) -> None:
         help="gather the refs that have come so far (default), or wait and gather all at once",
     )
     racks.add_options(add)
+    _add_variants(add)
+    add_host_options(add)
+
+
+def _add_variants(add: Callable[..., object]) -> None:
+    add("--shuffle", action="store_true", help="follow each run with its arguments as a shuffle")
     add(
         "--fault",
         choices=["freeze-relay", "cut-relay", "cut-rack"],
@@ -92,7 +98,6 @@ def add_options(add: Callable[..., object]) -> None:
         help="follow each run with the same on Ray, on Open MPI (both then move only the index),"
         " or over bare TCP",
     )
-    add("--shuffle", action="store_true", help="follow each run with its arguments as a shuffle")
     add(
         "--mpi-algorithms",
         choices=on_mpi.ALGORITHMS,
@@ -101,7 +106,6 @@ def add_options(add: Callable[..., object]) -> None:
         help="default: default pipeline",
     )
     add("--mpi-segment", type=parse.size, default=1 << 18, help="when tuned; default: 256KiB")
-    add_host_options(add)
 
 
 def run(options: Namespace) -> dict[str, object]:
