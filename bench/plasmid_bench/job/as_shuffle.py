@@ -60,7 +60,8 @@ class _Producer:
 
 class _Task(Task):
     def __init__(self, store: plasmid.Store, *, profile: Profile, worker: int, **rest: Any) -> None:
-        super().__init__(store, worker=worker, eager=False, **{"mailbox": None, **rest})
+        rest |= {"mailbox": None, "eager": False}
+        super().__init__(store, worker=worker, **rest)
         self._partition = _partition_of(profile, worker)
 
     def learn_job(self, shuffle: plasmid.Shuffle) -> None:

@@ -86,7 +86,13 @@ def add_options(add: Callable[..., object]) -> None:
 
 
 def _add_variants(add: Callable[..., object]) -> None:
-    add("--shuffle", action="store_true", help="follow each run with its arguments as a shuffle")
+    add(
+        "--shuffle",
+        nargs="?",
+        const="too",
+        choices=["too", "only"],
+        help="follow each run with its arguments as a shuffle, or run only that",
+    )
     add(
         "--fault",
         choices=["freeze-relay", "cut-relay", "cut-rack"],
@@ -125,12 +131,12 @@ def run(options: Namespace) -> dict[str, object]:
     results = {name: {mode: summarize(runs[name][mode]) for mode in modes} for name in names}
     if not options.rank:
         labelled = {
-            f"{names[variant]}, {mode}" if len(names) > 1 else mode: results[variant][mode]
+            f"{names[variant]}, {mode}" if names != _PLASMID else mode: results[variant][mode]
             for mode, variant in itertools.product(modes, names)
         }
         title = f"{_describe(options.profile, profile, hosts)}\n{_describe_settings(options)}"
         _print(title, profile, labelled)
-    return {"profile": dataclasses.asdict(profile), **results.pop("plasmid"), **results}
+    return {"profile": dataclasses.asdict(profile), **results.pop("plasmid", {}), **results}
 
 
 def _choose_modes(profile: Profile, options: Namespace) -> list[str]:
@@ -147,7 +153,8 @@ def _choose_variants(profile: Profile, options: Namespace, hosts: Hosts | None) 
     if options.shuffle:
         if hosts or options.against or profile.fault or not profile.job_copies:
             raise BenchError("--shuffle takes none of --hosts, --against, --fault and --no-job")
-        return {"plasmid": "the job", "shuffle": "a shuffle"}
+        job = {"plasmid": "the job"} if options.shuffle == "too" else {}
+        return job | {"shuffle": "a shuffle"}
     if not options.against:
         return {"plasmid": "clean", profile.fault: profile.fault} if profile.fault else _PLASMID
     if hosts or not profile.rate:
