@@ -21,6 +21,7 @@ MUTATIONS = (
     "an answer to a roll call fences nothing",
     "a holder answers with the copies that it has",
     "any holder is a witness",
+    "a fenced holder takes a forwarded copy",
     "only the confirmed company counts",
     "only the company that was sent counts",
     "a put may make do with fewer witnesses",
@@ -39,6 +40,7 @@ class Size(NamedTuple):
     holders: int = 2
     frees: bool = False
     restarts: bool = False
+    forwards: bool = False  # A holder is told a term that the founder has had, and names no fence.
 
 
 class Publish(NamedTuple):
@@ -134,12 +136,14 @@ class Model:
         for index, holder in enumerate(state.holders):
             if any(life == holder.life for life, _ in founder.answers):
                 continue
+            refuses = self.mutation != "a fenced holder takes a forwarded copy"
+            if self.size.forwards and refuses and holder.fence >= founder.term:
+                continue
+            fence = 0 if self.size.forwards else holder.fence
             yield (
                 f"holder {holder.life} confirms",
                 state._replace(
-                    founder=founder._replace(
-                        answers=founder.answers | {(holder.life, holder.fence)}
-                    ),
+                    founder=founder._replace(answers=founder.answers | {(holder.life, fence)}),
                     holders=with_item(
                         state.holders, index, holder._replace(log=holder.log | number)
                     ),

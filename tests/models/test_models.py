@@ -2,6 +2,7 @@
 
 import costs
 import fellows
+import forwards
 import handover
 import heirs
 import losses
@@ -19,6 +20,8 @@ SIZES = [
     shares.Size(copies=2, puts=2, terms=3, holders=1),
     shares.Size(copies=2, puts=1, terms=2),
     shares.Size(copies=3, puts=1, terms=2),
+    shares.Size(copies=2, puts=2, terms=3, holders=1, forwards=True),
+    shares.Size(copies=3, puts=1, terms=2, forwards=True),
 ]
 LARGE_SIZES = [shares.Size(copies, puts=1, terms=3, restarts=True) for copies in (2, 3)]
 
@@ -31,6 +34,15 @@ def test_no_order_of_handovers_leaves_too_few_primaries(copies):
 @pytest.mark.parametrize("mutation", handover.MUTATIONS)
 def test_each_rule_of_handovers_is_needed(mutation):
     assert handover.check(4, 2, mutation).counter_example
+
+
+def test_no_order_of_answers_and_reports_misleads_the_founder_of_a_forwarded_put():
+    assert forwards.check(2).counter_example is None
+
+
+@pytest.mark.parametrize("mutation", forwards.MUTATIONS)
+def test_each_rule_of_forwarded_puts_is_needed(mutation):
+    assert forwards.check(2, mutation).counter_example
 
 
 def test_no_order_of_moves_gives_a_false_object_lost():
