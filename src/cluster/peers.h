@@ -171,7 +171,10 @@ class Peers {
 
   wire::Rack rack(PeerId id) const { return at(id).rack; }
   void set_rack(PeerId id, wire::Rack rack) { at(id).rack = rack; }
+  // As its latest word about a copy had it.
+  std::optional<std::uint64_t>& incarnation(PeerId id) { return at(id).incarnation; }
 
+  void send_encoded(PeerId link, Bytes messages) { extend(outbox(link), messages); }
   template <class M>
   void send(PeerId link, const M& message) {
     wire::append(outbox(link), message);
@@ -220,6 +223,7 @@ class Peers {
     Address address;
     wire::Rack rack{};
     std::uint32_t exchanges = 0;
+    std::optional<std::uint64_t> incarnation{};
   };
 
   Peer& at(PeerId id) { return peers_[static_cast<std::size_t>(id)]; }

@@ -129,11 +129,11 @@ bool Core::on_owner_answer(const wire::Message& message) {
 // Each message that says a peer has a copy carries that peer's incarnation. So owners learn of a
 // restart, which lost the peer's copies, before they count on anything else from that peer.
 void Core::note_incarnation(PeerId peer, const wire::Message& message) {
-  using WithLife = wire::Kinds<wire::Stored, wire::Report, wire::Holdings, wire::NodePong>;
+  using WithLife =
+      wire::Kinds<wire::Stored, wire::Forwarded, wire::Report, wire::Holdings, wire::NodePong>;
   WithLife::dispatch(message, [&](const auto& said) {
-    std::uint64_t& known = incarnations_.try_emplace(peer, said.incarnation).first->second;
-    if (std::exchange(known, said.incarnation) == said.incarnation) return;
-    tell_owners_of(peer, &OwnerPort::on_restarted);
+    const auto known = std::exchange(transfer_.peers().incarnation(peer), said.incarnation);
+    if (known && *known != said.incarnation) tell_owners_of(peer, &OwnerPort::on_restarted);
   });
 }
 

@@ -204,7 +204,6 @@ class Core {
   Buffer for_layer_;
   WorkerTools tools_;
   std::unique_ptr<jobs::Jobs> jobs_;
-  Map<PeerId, std::uint64_t> incarnations_;  // Of the peers that have held something for an owner.
   std::uint64_t next_owner_;
   bool is_round_unfinished_ = false;
   std::uint64_t work_done_ = 0;

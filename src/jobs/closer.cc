@@ -134,16 +134,39 @@ void Closer::close() {
       cluster_.catalog.ask(wire::CloseShares{}, items, catalog::Patience::kForever, on_reply);
 }
 
-// A Commit that was overtaken must not erase what a later one has added.
-std::uint64_t WitnessLog::add(const wire::In<wire::Commit>& commit) {
-  Log& log = logs_.try_emplace(commit.share, Log{commit.founder}).first->second;
-  Founder& founder = founders_[log.founder];
-  founder.shares.insert(commit.share);
-  if (commit.serial > log.serial) log.numbers.remove_below(commit.published_below);
-  log.serial = std::max(log.serial, commit.serial);
-  log.numbers.add(NumberSet::of(commit.items));
+void WitnessLog::on_term(const wire::WriteTerm& term) {
+  const auto [entry, is_new] = logs_.try_emplace(term.share, Log{term});
+  Log& log = entry->second;
+  Founder& founder = founders_[log.latest.founder];
   founder.is_unchanged = false;
-  return founder.fence;
+  if (is_new) founder.shares.insert(term.share);
+  log.latest.term = std::max(log.latest.term, term.term);
+  if (term.published_below <= log.latest.published_below) return;
+  log.latest.published_below = term.published_below;
+  std::erase_if(log.numbers, [&](std::uint64_t number) { return number < term.published_below; });
+  if (log.numbers.capacity() > 1024 + (4 * log.numbers.size())) log.numbers.shrink_to_fit();
+}
+
+const wire::WriteTerm* WitnessLog::term_of(OwnerId share) const {
+  const auto log = logs_.find(share);
+  return log == logs_.end() ? nullptr : &log->second.latest;
+}
+
+std::uint64_t WitnessLog::add(const wire::In<wire::Commit>& commit) {
+  Log* log = find_in(logs_, commit.share);
+  if (log == nullptr) return UINT64_MAX;
+  log->numbers.insert(log->numbers.end(), commit.items.begin(), commit.items.end());
+  return founders_.at(log->latest.founder).fence;
+}
+
+bool WitnessLog::add(const ObjectId& object) {
+  Log* log = find_in(logs_, object.owner);
+  if (log == nullptr) return false;
+  Founder& founder = founders_.at(log->latest.founder);
+  if (founder.fence >= log->latest.term) return false;
+  founder.is_unchanged = false;
+  log->numbers.push_back(object.number);
+  return true;
 }
 
 std::vector<wire::ShareRun> WitnessLog::fence(std::span<const wire::Writer> writers) {
@@ -153,7 +176,9 @@ std::vector<wire::ShareRun> WitnessLog::fence(std::span<const wire::Writer> writ
     founder.fence = std::max(founder.fence, writer.term);
     founder.is_unchanged = false;
     for (const OwnerId share : founder.shares) {
-      for (const NumberSet::Run& run : logs_.at(share).numbers.runs()) runs.push_back({share, run});
+      std::vector<std::uint64_t>& numbers = logs_.at(share).numbers;
+      std::ranges::sort(numbers);
+      for (const NumberSet::Run& run : NumberSet::of(numbers).runs()) runs.push_back({share, run});
     }
   }
   return runs;
@@ -189,7 +214,7 @@ void WitnessLog::on_ask(PeerId from, const wire::In<wire::AskWitnessed>& ask) {
 }
 
 void WitnessLog::forget(OwnerId share) {
-  if (const Log* log = find_in(logs_, share)) founders_.at(log->founder).shares.erase(share);
+  if (const Log* log = find_in(logs_, share)) founders_.at(log->latest.founder).shares.erase(share);
   logs_.erase(share);
 }
 

@@ -56,8 +56,12 @@ class WitnessLog {
  public:
   explicit WitnessLog(Cluster& cluster) : cluster_(cluster) {}
 
+  void on_term(const wire::WriteTerm& term);
+  const wire::WriteTerm* term_of(OwnerId share) const;
   // Returns the latest of the founder's terms for which a closer has been answered.
   std::uint64_t add(const wire::In<wire::Commit>& commit);
+  // False, and logs nothing, unless the founder is known to be beyond that term.
+  bool add(const ObjectId& object);
   // A node that drains answers in advance, since a writer may have died unnoticed.
   void follow_drain();
   bool is_handed_on() const { return !leaving_; }
@@ -69,9 +73,8 @@ class WitnessLog {
 
  private:
   struct Log {
-    std::uint64_t founder = 0;
-    std::uint64_t serial = 0;
-    NumberSet numbers{};
+    wire::WriteTerm latest;
+    std::vector<std::uint64_t> numbers{};
   };
   struct Founder {
     std::uint64_t fence = 0;

@@ -7,21 +7,53 @@
 
 namespace plasmid::jobs {
 
-void Commits::on_request(const wire::In<wire::Replicate>& request) {
-  const auto [entry, is_new] =
-      puts_.try_emplace(request.tag, Put{request,
-                                         {request.items.begin(), request.items.end()},
-                                         NumberSet::of(request.items),
-                                         cluster_.context.now});
-  if (!is_new) return;
-  for (const std::uint64_t number : request.items) {
-    std::optional<HolderIndex>& home = entry->second.homes.emplace_back();
-    const Record* record = directory_.records().find(number);
+// A holder that has failed since it confirmed is a repair's concern, as it would be a moment later.
+std::optional<Failure> Commits::success_if_forwarded(std::uint64_t number) const {
+  const Record* record = directory_.records().find(number);
+  if (record == nullptr || record->is_forwarded || record->is_being_put) return std::nullopt;
+  std::optional<Failure> success;
+  for (const Location& at : record->locations) {
+    if (!at.is_witness()) continue;
+    if (!at.is_home()) return Failure{.node = directory_.holders().address(at.holder())};
+    success.emplace();
+  }
+  return success;
+}
+
+void Commits::add(Put& put, std::span<const std::uint64_t> numbers) const {
+  std::vector<std::uint32_t> lacking;
+  put.outcomes.reserve(numbers.size());
+  for (std::uint32_t place = 0; place < numbers.size(); ++place) {
+    const std::optional<Failure> success = success_if_forwarded(numbers[place]);
+    (success ? put.places : lacking).push_back(place);
+    if (success) put.outcomes.push_back(*success);
+  }
+  put.lacking = lacking.size();
+  put.places.insert(put.places.begin(), lacking.begin(), lacking.end());
+  put.outcomes.insert(put.outcomes.begin(), put.lacking, Failure{});
+  for (const std::uint32_t place : put.places) put.numbers.push_back(numbers[place]);
+  put.all = NumberSet::of(std::span(put.numbers).first(put.lacking));
+  for (const std::uint32_t place : lacking) {
+    std::optional<HolderIndex>& home = put.homes.emplace_back();
+    const Record* record = directory_.records().find(numbers[place]);
     if (record == nullptr) continue;
     for (const Location& at : record->locations) {
       if (at.is_home()) home = at.holder();
     }
   }
+}
+
+Buffer Commits::on_request(const wire::In<wire::Replicate>& request) {
+  const auto [entry, is_new] = puts_.try_emplace(request.tag, Put{request, cluster_.context.now});
+  Put& put = entry->second;
+  if (is_new) add(put, request.items);
+  Buffer rest;
+  if (put.lacking > 0) {
+    wire::append(rest, wire::Replicate(request), std::span(put.numbers).first(put.lacking));
+  } else if (is_new) {
+    save(put);
+  }
+  return rest;
 }
 
 // The Directory takes a node for dead on one refused dial, or on the view's word, since a needless
@@ -60,8 +92,8 @@ bool Commits::holds_back(const wire::In<wire::Replicated>& answer) {
   if (found == puts_.end()) return false;
   Put& put = found->second;
   if (put.ticket != 0) return true;
-  put.outcomes.assign(answer.items.begin(), answer.items.end());
-  for (std::size_t i = 0; i < put.numbers.size(); ++i) {
+  std::ranges::copy(answer.items | std::views::take(put.lacking), put.outcomes.begin());
+  for (std::size_t i = 0; i < put.lacking; ++i) {
     const Record* record = directory_.records().find(put.numbers[i]);
     if (put.outcomes[i] || record == nullptr) continue;
     if (const Failure loss = loss_of_home(put, i)) {
@@ -70,7 +102,7 @@ bool Commits::holds_back(const wire::In<wire::Replicated>& answer) {
     }
     for (const Location& at : record->locations) {
       const Address& holder = directory_.holders().address(at.holder());
-      if (!must_commit(put, at)) continue;
+      if (at.is_witness() || !must_commit(put, at)) continue;
       if (holder != cluster_.context.settings.self) put.awaited[holder].push_back(put.numbers[i]);
     }
   }
@@ -85,13 +117,12 @@ bool Commits::holds_back(const wire::In<wire::Replicated>& answer) {
 }
 
 void Commits::send(const Put& put) {
-  std::uint64_t below = cluster_.tools.jobs->publisher().first_unpublished(directory_.id());
-  for (const Put& open : std::views::values(puts_))
-    below = std::min(below, open.all.next().value_or(below));
-  const wire::Commit commit{directory_.id(),     put.round, cluster_.context.settings.incarnation,
-                            cluster_.next_tag(), below,     put.ticket != 0};
-  for (const auto& [holder, numbers] : put.awaited)
+  const wire::WriteTerm term = cluster_.tools.jobs->publisher().term_of(directory_.id());
+  const wire::Commit commit{directory_.id(), put.round, put.ticket != 0};
+  for (const auto& [holder, numbers] : put.awaited) {
+    cluster_.peers.send(cluster_.peers.id_of(holder), term);
     cluster_.peers.send(cluster_.peers.id_of(holder), commit, numbers);
+  }
 }
 
 bool Commits::is_witnessed(const Put& put) const {
@@ -101,16 +132,30 @@ bool Commits::is_witnessed(const Put& put) const {
     const Publisher::Witnesses one = publisher.count(witness);
     for (const std::uint64_t number : numbers) counts[number] += one;
   }
+  std::array<std::pair<HolderIndex, Publisher::Witnesses>, 2> last{};  // They come in runs.
   for (std::size_t i = 0; i < put.numbers.size(); ++i) {
-    if (!put.outcomes[i] && !publisher.are_enough(directory_.id(), counts[put.numbers[i]]))
-      return false;
+    if (put.outcomes[i]) continue;
+    const Publisher::Witnesses* committed = find_in(counts, put.numbers[i]);
+    Publisher::Witnesses all = committed != nullptr ? *committed : Publisher::Witnesses{};
+    const Record* record = directory_.records().find(put.numbers[i]);
+    for (std::size_t place = 0; record != nullptr && place < record->locations.size(); ++place) {
+      const Location& at = record->locations[place];
+      if (!at.is_witness()) continue;
+      // It may have been asked to log the put again, and must not count twice.
+      if (committed != nullptr && put.witnessed.contains(directory_.holders().address(at.holder())))
+        continue;
+      auto& [holder, one] = last.at(place % 2);
+      if (std::exchange(holder, at.holder()) != at.holder())
+        one = publisher.count({lives_.contains(holder) ? lives_.at(holder) : 0, 0});
+      all += one;
+    }
+    if (!publisher.are_enough(directory_.id(), all)) return false;
   }
   return true;
 }
 
 void Commits::save(Put& put) {
   Jobs& jobs = *cluster_.tools.jobs;
-  put.outcomes.resize(put.numbers.size());
   for (std::size_t i = 0; i < put.numbers.size(); ++i) {
     if (!put.outcomes[i]) jobs.publisher().on_saved({directory_.id(), put.numbers[i]});
   }
@@ -139,7 +184,9 @@ void Commits::seek_witnesses(Put& put) {
 
 void Commits::answer(Put& put) {
   const wire::Tag tag = put.request.tag;
-  wire::append(to_worker_, wire::Replicated{put.request.route, tag}, put.outcomes);
+  std::vector<Failure> outcomes(put.outcomes.size());
+  for (std::size_t i = 0; i < outcomes.size(); ++i) outcomes[put.places[i]] = put.outcomes[i];
+  wire::append(to_worker_, wire::Replicated{put.request.route, tag}, outcomes);
   puts_.erase(tag);
 }
 
@@ -206,7 +253,7 @@ void Commits::on_holdings(PeerId from, std::span<const wire::Holding> holdings) 
   }
   for (Put& put : std::views::values(puts_)) {
     // The Directory forgets such a home, as it does one that has dropped its copy for silence.
-    for (std::size_t i = 0; i < put.numbers.size() && !damaged.empty(); ++i) {
+    for (std::size_t i = 0; i < put.lacking && !damaged.empty(); ++i) {
       if (damaged.contains(put.numbers[i]) && put.homes[i] &&
           directory_.holders().address(*put.homes[i]) == cluster_.peers.address(from)) {
         put.homes[i].reset();

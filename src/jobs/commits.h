@@ -1,7 +1,7 @@
-// The commit of a put that has several copies, or that a draining node passes on. The copies that
-// it sends to other nodes are provisional: no heir hears of them, and their holder drops them once
-// the founder is dead. So a put whose node dies leaves nothing, unless it dies in this last round
-// trip.
+// The end of a put that has several copies, or that a draining node passes on. What its homes have
+// forwarded is saved already. The copies that the steward sends are provisional: no heir hears of
+// them, and their holder drops them once the founder is dead. So a put whose node dies leaves
+// nothing, unless it dies in this last round trip.
 //
 // That costs no saved object, since a put returns only when each holder that it counts on has
 // confirmed the commit. Any use of a copy that needs its ref, or a vouch, commits it too.
@@ -31,9 +31,12 @@ class Commits {
         to_directory_(to_directory),
         to_worker_(to_worker) {}
 
-  void on_request(const wire::In<wire::Replicate>& request);
+  // Gives the request for the Directory, which is empty if it has nothing to do.
+  Buffer on_request(const wire::In<wire::Replicate>& request);
   // False if the answer may pass.
   bool holds_back(const wire::In<wire::Replicated>& answer);
+  // That life of the holder has logged the copies whose locations say so.
+  void on_witness(HolderIndex holder, std::uint64_t life) { lives_[holder] = life; }
   void on_committed(PeerId from, const wire::Committed& committed);
   void on_ask(PeerId from, const wire::In<wire::AskCommit>& ask);
   // A holder that has refused goes on to report what it lacks.
@@ -47,9 +50,12 @@ class Commits {
     Time began_at() const { return asked_at - std::chrono::milliseconds(request.age_ms); }
 
     wire::Replicate request;
-    std::vector<std::uint64_t> numbers;
-    NumberSet all;
     Time asked_at;
+    // Those that lack copies come first. The others were forwarded, and have their outcomes.
+    std::vector<std::uint64_t> numbers{};
+    std::size_t lacking = 0;
+    std::vector<std::uint32_t> places{};  // Of `numbers`, in the request.
+    NumberSet all{};                      // That lack copies.
     std::vector<std::optional<HolderIndex>> homes{};
     std::vector<Failure> outcomes{};
     std::map<Address, std::vector<std::uint64_t>> awaited{};
@@ -61,6 +67,8 @@ class Commits {
     std::uint64_t ticket = 0;  // Set once it waits only to be published.
   };
 
+  std::optional<Failure> success_if_forwarded(std::uint64_t number) const;
+  void add(Put& put, std::span<const std::uint64_t> numbers) const;
   bool has_failed(Put& put, HolderIndex home) const;
   bool must_commit(Put& put, const Location& at) const;
   Failure loss_of_home(Put& put, std::size_t index) const;
@@ -77,6 +85,7 @@ class Commits {
   Buffer& to_directory_;
   Buffer& to_worker_;
   std::map<wire::Tag, Put> puts_;
+  Map<HolderIndex, std::uint64_t> lives_;  // As the view has them.
   std::unique_ptr<Publisher::Waiter> waiter_;
 };
 

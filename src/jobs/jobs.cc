@@ -14,10 +14,20 @@ Jobs::Jobs(Core& core, WorkerTools& tools)
       ticks_(tools.context.settings.timeout),
       rounds_(round_length(tools.context.settings), kTicksPerTimeout) {
   tools.founder = &publisher_;
+  tools.transfer.set_chain(forwarder_);
   core.catalog().follow(publisher_);
 }
 
-bool Jobs::record(std::span<const Ref> refs) {
+// A put whose node dies may leave forwarded objects behind, so their job must be one that can end.
+bool Jobs::may_forward(std::span<const Ref> refs) const {
+  const OwnerId id = refs.front().id.owner;
+  const Share* share = cluster_.shares.find(id);
+  const auto is_of_share = [id](const Ref& ref) { return ref.is_of_job() && ref.id.owner == id; };
+  return share != nullptr && copies_of(id) > 1 && wire::is_made_by_worker(share->job.id) &&
+         !cluster_.context.draining && std::ranges::all_of(refs, is_of_share);
+}
+
+bool Jobs::record(std::span<const Ref> refs, bool are_forwarded) {
   auto of_jobs = refs | std::views::filter(&Ref::is_of_job);
   const auto is_reserved = [this](const Ref& ref) {
     const auto found = stewards_.find(ref.id.owner);
@@ -26,7 +36,9 @@ bool Jobs::record(std::span<const Ref> refs) {
   };
   if (!std::ranges::all_of(of_jobs, is_reserved)) return false;
   for (const Ref& ref : of_jobs) {
-    stewards_.at(ref.id.owner)->directory().record(ref);
+    Directory& directory = stewards_.at(ref.id.owner)->directory();
+    are_forwarded ? directory.record_forwarded(ref, copies_of(ref.id.owner))
+                  : void(directory.record(ref));
     core_.workers().at(ref.id.owner)->owner()->add_holder(cluster_.peers.id_of(ref.home));
   }
   return true;
@@ -159,6 +171,11 @@ bool Jobs::on_job_message(PeerId from, const wire::Message& message) {
       },
       [&](const wire::In<wire::RefPage>& page) { on_answer(from, page); },
       [&](const wire::In<wire::Seek>& seek) { seeks_.answer(from, seek); },
+      [&](const wire::WriteTerm& term) { witness_log_.on_term(term); },
+      [&](const wire::In<wire::Forwarded>& forwarded) {
+        if (Steward* steward = find_steward(forwarded.share))
+          steward->on_forwarded(from, forwarded);
+      },
       [&](const wire::In<wire::Commit>& commit) {
         const Share* share = cluster_.shares.find(commit.share);
         if (share != nullptr && share->has_ended) tell_of(*share, from);
@@ -212,6 +229,7 @@ void Jobs::on_holdings(PeerId from, const wire::In<wire::Holdings>& report) {
 void Jobs::on_reset(PeerId node, Cause cause) {
   cluster_.on_reset(node);
   cluster_.shares.on_reset();
+  forwarder_.on_reset(node);
   if (cluster_.shares.all().empty() && calls_.empty()) return;
   if (cause != Cause::kReset) cluster_.shares.set_unreachable(node, true);
   reports_.on_reset(node, cause);
@@ -325,6 +343,7 @@ void Jobs::flush() {
   }
   while (const auto ended = cluster_.shares.take_ended(cluster_.store)) forget(*ended);
   take_changes();
+  forwarder_.flush();
   if (frees_.has_sweeps() && !std::exchange(has_swept_, true)) frees_.sweep_some();
   check_after_absence();
   reports_.flush();
@@ -354,7 +373,7 @@ void Jobs::flush() {
 
 bool Jobs::is_flushed() const {
   return !cluster_.shares.has_changed() && resigning_.empty() && !agenda_.has_ready() &&
-         ledger_.is_flushed() && frees_.is_flushed();
+         ledger_.is_flushed() && frees_.is_flushed() && forwarder_.is_flushed();
 }
 
 Time Jobs::deadline() const {
@@ -363,7 +382,7 @@ Time Jobs::deadline() const {
   if (has_steps || view_version_ != cluster_.shares.version()) return cluster_.context.now;
   return std::min({ticks_.deadline(), rounds_.deadline(), beats_.deadline(), reports_.deadline(),
                    agenda_.deadline(), publisher_.deadline(), closer_.deadline(),
-                   ending_.empty() ? kNever : ending_.front().first});
+                   forwarder_.deadline(), ending_.empty() ? kNever : ending_.front().first});
 }
 
 // An offer may wait for room for a --full-timeout, and its share must be known when it gets it.

@@ -9,6 +9,7 @@
 
 #include "jobs/calls.h"
 #include "jobs/closer.h"
+#include "jobs/forwarder.h"
 #include "jobs/frees.h"
 #include "jobs/ledger.h"
 #include "jobs/missed_frees.h"
@@ -34,6 +35,7 @@ class Jobs {
   Publisher& publisher() { return publisher_; }
   Closer& closer() { return closer_; }
   WitnessLog& witness_log() { return witness_log_; }
+  Forwarder& forwarder() { return forwarder_; }
   Orphans& orphans() { return orphans_; }
   std::map<wire::Tag, Call*>& calls() { return calls_; }
 
@@ -47,7 +49,9 @@ class Jobs {
   Steward* find_steward(OwnerId share);
   // Records sealed objects at their homes. False, and records none, if their job has ended or they
   // are not from reserve(). Workers' own objects are passed over.
-  bool record(std::span<const Ref> refs);
+  bool record(std::span<const Ref> refs, bool are_forwarded);
+  // Whether their homes can make their further copies. Otherwise a steward does, and commits them.
+  bool may_forward(std::span<const Ref> refs) const;
   // REQUIRES: this node is its steward.
   Directory& directory_of(OwnerId share) { return stewards_.at(share)->directory(); }
   void describe(const wire::Route& route, const wire::JobInfo& job,
@@ -120,6 +124,7 @@ class Jobs {
   Publisher publisher_{cluster_, *this};
   Closer closer_{cluster_};
   WitnessLog witness_log_{cluster_};
+  Forwarder forwarder_{cluster_, witness_log_, reports_};
   Agenda<Steward> agenda_;
   Stewards stewards_;
   Turns turns_{cluster_, stewards_, [this](Share& share) { steward_for(share); },

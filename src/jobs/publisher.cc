@@ -35,7 +35,7 @@ void Publisher::set_phase(Own& own, Own::Phase phase) {
   own.phase = phase;
   own.unlink();
   own.idle_since = cluster_.context.now;
-  if (phase == Own::Phase::kOpen) (own.outstanding == 0 ? idle_ : putting_).push_back(own);
+  if (phase == Own::Phase::kOpen) (own.outstanding.empty() ? idle_ : putting_).push_back(own);
 }
 
 // A drain may make do with fewer default copies, so those have a share of their own.
@@ -67,9 +67,10 @@ void Publisher::replace(OwnerId share) {
   if (entry != current_.end() && entry->second == share) current_.erase(entry);
 }
 
-void Publisher::on_reserved(OwnerId share, std::uint64_t count) {
-  Own& own = *own_.at(share);
-  own.outstanding += count;
+void Publisher::on_reserved(const ObjectId& first, std::uint64_t count) {
+  Own& own = *own_.at(first.owner);
+  own.outstanding[first.number] = count;
+  own.reserved_below = first.number + count;
   set_phase(own, own.phase);
 }
 
@@ -85,16 +86,19 @@ void Publisher::on_failed(OwnerId share, std::span<const std::uint64_t> numbers)
   jobs_.abandon(share, numbers);
 }
 
-void Publisher::on_settled(OwnerId share, std::uint64_t count) {
-  Own* own = find_stable(own_, share);
-  if (own == nullptr || (own->outstanding -= count) > 0) return;
+void Publisher::on_settled(const ObjectId& id) {
+  Own* own = find_stable(own_, id.owner);
+  if (own == nullptr) return;
+  const auto reservation = std::prev(own->outstanding.upper_bound(id.number));
+  if (--reservation->second == 0) own->outstanding.erase(reservation);
+  if (!own->outstanding.empty()) return;
   set_phase(*own, own->phase);
-  if (own->has_withheld_counts) news_of(share, *own);
+  if (own->has_withheld_counts) news_of(id.owner, *own);
 }
 
 bool Publisher::has_open_puts(OwnerId share) const {
   const Own* own = find_stable(own_, share);
-  return own != nullptr && own->outstanding > 0;
+  return own != nullptr && !own->outstanding.empty();
 }
 
 // A holder that has answered a closer in this term may have done so before it heard of the put.
@@ -120,20 +124,22 @@ std::vector<Address> Publisher::companions(std::size_t most, std::size_t from) c
   return some;
 }
 
-std::uint64_t Publisher::first_unpublished(OwnerId share) {
-  std::uint64_t first = UINT64_MAX;
+wire::WriteTerm Publisher::term_of(OwnerId share) {
+  std::uint64_t first = 0;
+  if (const Own* own = find_stable(own_, share))
+    first = own->outstanding.empty() ? own->reserved_below : own->outstanding.begin()->first;
   for (auto* all : {&news_, &sent_}) {
     if (const auto found = all->find(share); found != all->end())
       first = std::min(first, found->second.all_saved().next().value_or(first));
   }
-  return first;
+  return {share, cluster_.context.settings.incarnation, term_, first};
 }
 
 // What a put changes is sent when it is over.
 void Publisher::report(const Share& share, const wire::ShareCounts& counts, NumberSet found) {
   if (Own* own = find_stable(own_, share.id)) {
     const wire::ShareCounts before = std::exchange(own->counts, counts);
-    if (own->outstanding > 0 && counts.objects > before.objects && !news_.contains(share.id) &&
+    if (!own->outstanding.empty() && counts.objects > before.objects && !news_.contains(share.id) &&
         counts.lost == before.lost && counts.short_of_copies == before.short_of_copies) {
       own->has_withheld_counts = true;
       return;

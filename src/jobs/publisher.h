@@ -47,10 +47,10 @@ class Publisher final : public OpenPuts::Founder, public catalog::Follower {
   std::optional<OwnerId> open(const wire::JobInfo& job, std::uint8_t copies, Waiter& waiter);
   // Later puts go into a new share.
   void replace(OwnerId share);
-  void on_reserved(OwnerId share, std::uint64_t count) override;
+  void on_reserved(const ObjectId& first, std::uint64_t count) override;
   void on_saved(const ObjectId& id) override;
   void on_failed(OwnerId share, std::span<const std::uint64_t> numbers) override;
-  void on_settled(OwnerId share, std::uint64_t count) override;
+  void on_settled(const ObjectId& id) override;
   bool has_open_puts(OwnerId share) const;
   template <class Visit>
   void for_each_putting(Visit visit) const {
@@ -60,7 +60,7 @@ class Publisher final : public OpenPuts::Founder, public catalog::Follower {
   bool are_enough(OwnerId share, const Witnesses& witnesses) const;
   // Members that are in both companies, beginning at any of them.
   std::vector<Address> companions(std::size_t most, std::size_t from) const;
-  std::uint64_t first_unpublished(OwnerId share);
+  wire::WriteTerm term_of(OwnerId share);
 
   // `found` are the numbers that an heir has newly recorded.
   void report(const Share& share, const wire::ShareCounts& counts, NumberSet found = {});
@@ -90,7 +90,9 @@ class Publisher final : public OpenPuts::Founder, public catalog::Follower {
     OwnerId id{};
     Key key{};
     Phase phase = Phase::kOpening;
-    std::uint64_t outstanding = 0;  // Numbers that are reserved, and neither saved nor freed.
+    // How many numbers are neither saved nor freed, by the first of each reservation that has any.
+    std::map<std::uint64_t, std::uint64_t> outstanding{};
+    std::uint64_t reserved_below = 0;
     bool has_withheld_counts = false;
     Time idle_since{};
     wire::ShareCounts counts{};

@@ -97,6 +97,21 @@ void Reports::on_changed(Share& share) {
   due_ = std::min(due_, cluster_.context.now + std::chrono::milliseconds(2));
 }
 
+void Reports::report_later(const ObjectId& id) {
+  Held& held = held_[id.owner];
+  if (held.forwarded.empty())
+    put_off_.emplace_back(held.forwarded_due = ticks_ + (kTicksPerTimeout / 2), id.owner);
+  held.forwarded.push_back(id.number);
+}
+
+void Reports::take_forwarded(Held& held) {
+  for (const std::uint64_t number : std::exchange(held.forwarded, {})) {
+    for (Feed& feed : held.feeds) {
+      if (feed.term != wire::kNoTerm) add_change(feed, number);
+    }
+  }
+}
+
 wire::Holding Reports::describe(const Share& share, std::uint64_t number) const {
   using wire::Change;
   const Copy* copy = cluster_.store.find({share.id, number});
@@ -162,9 +177,11 @@ void Reports::send(OwnerId id) {
   Share& share = *cluster_.shares.find(id);
   Held& held = held_.at(id);
   if (held.has_had_copies) feed_to_steward(id, held);
+  const auto is_ready = [](const Feed& feed) { return feed.tag == 0 && feed.has_news(); };
+  if (std::ranges::any_of(held.feeds, is_ready)) take_forwarded(held);
   bool is_busy = false;
   for (Feed& feed : held.feeds) {
-    if (feed.tag == 0 && feed.has_news()) send(share, feed);
+    if (is_ready(feed)) send(share, feed);
     is_busy = is_busy || feed.tag != 0;
     const bool is_current = feed.term != wire::kNoTerm && feed.tag == 0;
     if (share.check_round && is_current && feed.to.node == cluster_.shares.steward_of(id)) {
@@ -318,6 +335,13 @@ void Reports::on_reset(PeerId node, Cause cause) {
 
 void Reports::tick() {
   const bool is_time = ++ticks_ % kReportWithin == 0;
+  for (; !put_off_.empty() && put_off_.front().first <= ticks_; put_off_.pop_front()) {
+    const OwnerId id = put_off_.front().second;
+    Held* held = find_in(held_, id);
+    if (held == nullptr || held->forwarded.empty() || held->forwarded_due > ticks_) continue;
+    take_forwarded(*held);
+    send(id);
+  }
   for (const OwnerId id : std::vector(busy_.begin(), busy_.end())) {
     Held& held = held_.at(id);
     bool must_send = is_time || held.feed_to(cluster_.shares.steward_of(id)) == nullptr;

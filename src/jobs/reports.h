@@ -6,6 +6,7 @@
 // and the steward then forgets what it had heard.
 #pragma once
 
+#include <deque>
 #include <map>
 #include <optional>
 #include <set>
@@ -21,6 +22,9 @@ class Reports {
 
   // Takes the share's changes.
   void on_changed(Share& share);
+  // For a forwarded copy, which its home names to the founder. In case that word is lost, it goes
+  // with the share's next report, or in half a timeout.
+  void report_later(const ObjectId& id);
   void on_roll_call(PeerId from, const wire::RollCall& call);
   void on_noted(PeerId from, const wire::In<wire::HoldingsNoted>& noted);
   // Sends its steward a report even if nothing has changed, for what the answer may say.
@@ -35,7 +39,7 @@ class Reports {
   void flush();
   Time deadline() const { return due_; }
   void tick();
-  bool needs_ticks() const { return !busy_.empty(); }
+  bool needs_ticks() const { return !busy_.empty() || !put_off_.empty(); }
 
  private:
   struct Feed {
@@ -67,6 +71,8 @@ class Reports {
     PeerId steward{};
     std::optional<Address> founder;  // Its key in `by_founder_`.
     bool has_had_copies = false;
+    std::vector<std::uint64_t> forwarded;
+    Ticks forwarded_due = 0;
   };
   struct Founder {
     PeerId steward{};
@@ -81,6 +87,7 @@ class Reports {
   void follow_view(OwnerId id);
   static void add_change(Feed& feed, std::uint64_t number);
   bool may_act_for(const Feed& feed, const Share& share) const;
+  static void take_forwarded(Held& held);
   void list_some(OwnerId id, Feed& feed);
   void ask_for_frees(Share& share, const Feed& feed);
   void send(OwnerId id);
@@ -96,6 +103,7 @@ class Reports {
   std::set<OwnerId> acted_for_;  // Share::unreached is set, or has changed.
   std::set<OwnerId> busy_;       // A feed of theirs has news, or an open message.
   std::set<OwnerId> pressing_;   // Theirs is sent at `due_`.
+  std::deque<std::pair<Ticks, OwnerId>> put_off_;
   Time due_ = kNever;
   Ticks ticks_ = 0;
 };

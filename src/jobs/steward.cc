@@ -90,6 +90,43 @@ void Steward::on_holdings(PeerId from, const wire::In<wire::Holdings>& report) {
   cluster_.peers.send(from, wire::HoldingsNoted{share_.id, report.tag, 1}, freed);
 }
 
+// Gives its index, and that incarnation again unless another is known. It is a witness if the view
+// has that one.
+std::pair<HolderIndex, std::uint64_t> Steward::meet(PeerId holder, std::uint64_t incarnation) {
+  cluster_.tools.workers.at(share_.id)->owner()->add_holder(holder);
+  const HolderIndex index =
+      directory_.prepare_for(cluster_.peers.address(holder), cluster_.context.now);
+  if (incarnation == 0) return {index, 0};
+  const std::uint64_t life = cluster_.life_of(holder).incarnation;
+  const bool is_in_view = membership::could_own(life, OwnerId{incarnation});
+  std::optional<std::uint64_t>& known = cluster_.peers.incarnation(holder);
+  if (!known && (is_in_view || holder == kSelf)) known = incarnation;
+  if (known != incarnation) return {index, 0};
+  commits_.on_witness(index, is_in_view ? life : 0);
+  return {index, incarnation};
+}
+
+// News of a restart is in the inbox, and must reach the directory first.
+void Steward::on_forwarded(PeerId home, const wire::In<wire::Forwarded>& forwarded) {
+  if (!is_founder_) return;
+  deliver_all(inbox(), [this](const wire::Message& message) { return on_message(message); });
+  const HolderIndex at_home = meet(home, forwarded.incarnation).first;
+  std::map<PeerId, std::vector<std::uint64_t>> freed;
+  std::pair<HolderIndex, std::uint64_t> met;
+  const wire::ForwardedCopy* last = nullptr;
+  for (const wire::ForwardedCopy& copy : forwarded.items) {
+    if (last == nullptr || last->holder != copy.holder || last->incarnation != copy.incarnation)
+      met = meet(cluster_.peers.id_of(copy.holder), copy.incarnation);
+    last = &copy;
+    if (!directory_.on_forwarded(at_home, met.first, {copy.number, met.second, {}}) &&
+        share_.is_freed(copy.number)) {
+      freed[cluster_.peers.id_of(copy.holder)].push_back(copy.number);
+    }
+  }
+  for (const auto& [holder, numbers] : freed)
+    cluster_.peers.send(holder, wire::TellFrees{share_.route()}, NumberSet::of(numbers).runs());
+}
+
 // The founder may have died before it published them.
 void Steward::note_found(std::span<const wire::Holding> holdings) {
   std::vector<std::uint64_t> numbers;
@@ -234,7 +271,11 @@ bool Steward::on_message(const wire::Message& message) {
   if (const auto request = message.as<wire::Replicate>()) {
     // An heir would demote the extra copies, and the two would undo each other's work for ever.
     if (request->copies > std::max<std::uint32_t>(copies_of(share_.id), 1)) return true;
-    commits_.on_request(*request);
+    Buffer rest = commits_.on_request(*request);
+    deliver_all(rest, [this](const wire::Message& part) {
+      return directory_.on_message(part, cluster_.context.now);
+    });
+    return true;
   }
   // An answer that names no share leaves it to the caller to tell the holders.
   if (const auto free = message.as<wire::Free>(); free && !roll_.is_complete()) {

@@ -39,6 +39,7 @@ class Steward : public Agenda<Steward>::Entry {
   void follow(const Uncounted::Seen& earlier) { earlier_ = earlier; }
 
   void on_holdings(PeerId from, const wire::In<wire::Holdings>& report);
+  void on_forwarded(PeerId home, const wire::In<wire::Forwarded>& forwarded);
   // Of a notice, the holders are told only if its caller's Free has not come in a few ticks. That
   // caller waits for them, and has those that are silent told in another way.
   void on_freed(std::span<const NumberSet::Run> runs, bool is_notice);
@@ -84,6 +85,7 @@ class Steward : public Agenda<Steward>::Entry {
   wire::NumberRange window_from(std::uint64_t first);
   bool keep_what_fits(std::vector<wire::Holding>& holdings);
   bool on_message(const wire::Message& message);
+  std::pair<HolderIndex, std::uint64_t> meet(PeerId holder, std::uint64_t incarnation);
   bool may_be_with_a_newcomer(std::uint64_t number) const;
   void on_lookup(const wire::In<wire::Lookup>& lookup);
   bool on_leaving(wire::In<wire::Leaving> leaving);

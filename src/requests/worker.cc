@@ -12,6 +12,7 @@
 #include "requests/owners/owner_request.h"
 #include "requests/put/adoption.h"
 #include "requests/put/drafts.h"
+#include "requests/put/forwarded_put.h"
 #include "requests/put/push_request.h"
 #include "requests/put/scatter.h"
 #include "requests/store_full.h"
@@ -128,7 +129,7 @@ bool Worker::on_repair_request(const wire::Message& message) {
             owner_->add_holder(to);
             return wire::is_placement(place.keep) &&
                    start_push(place.tag, place.items, to, place.keep,
-                              {place.follows_loss != 0, place.is_for_put != 0, 0});
+                              {place.follows_loss != 0, place.is_for_put != 0, 0, false});
           },
           [&](const wire::In<wire::Replicate>& request) {
             return request.items.size() <= wire::kMostItems &&
@@ -236,8 +237,14 @@ bool Worker::on_seal(const wire::In<wire::Seal>& seal) {
 
   const Address& self = tools_.context.settings.self;
   if (refuse_if_draining(seal.tag, seal.items)) return true;
-  if (!record_or_refuse(seal.tag, seal.items)) return true;
+  const bool is_chained =
+      tools_.jobs->may_forward(seal.items) && (call == nullptr || !call->must_follow_plan());
+  if (!record_or_refuse(seal.tag, seal.items, is_chained)) return true;
+  const wire::WriteTerm term =
+      is_chained ? tools_.jobs->publisher().term_of(seal.items[0].id.owner) : wire::WriteTerm{};
   if (std::ranges::all_of(seal.items, [&](const Ref& ref) { return ref.home == self; })) {
+    if (is_chained) tools_.jobs->witness_log().on_term(term);
+    if (is_chained) return save_and_forward(seal, *copies, scatter);
     save_here(seal.tag, *copies);
     return true;
   }
@@ -245,14 +252,19 @@ bool Worker::on_seal(const wire::In<wire::Seal>& seal) {
   items.reserve(copies->size());
   for (const Pin& copy : std::exchange(*copies, {})) {
     const Ref& ref = seal.items[items.size()];
-    items.push_back({ref, transfer.peers().id_of(ref.home), {tools_.store, copy}});
-    owner_->add_holder(items.back().to);
-    transfer.roster().shares().describe_to(items.back().to, ref.id.owner);
+    const bool goes_on = !items.empty() && items.back().ref.home == ref.home &&
+                         items.back().ref.id.owner == ref.id.owner;
+    const PeerId home = goes_on ? items.back().to : transfer.peers().id_of(ref.home);
+    items.push_back({ref, home, {tools_.store, copy}});
+    if (goes_on) continue;
+    owner_->add_holder(home);
+    transfer.roster().shares().describe_to(home, ref.id.owner);
+    if (is_chained) transfer.peers().send(home, term);
   }
   if (call != nullptr) call->on_sending();
   return start<PushRequest>(
       seal.tag, std::move(items), wire::Keep::kScattered, since, scatter,
-      PushOrder::Occasion{false, false, call != nullptr ? call->number() : 0});
+      PushOrder::Occasion{false, false, call != nullptr ? call->number() : 0, is_chained});
 }
 
 bool Worker::refuse_if_draining(wire::Tag tag, std::span<const Ref> refs) {
@@ -266,19 +278,35 @@ bool Worker::refuse_if_draining(wire::Tag tag, std::span<const Ref> refs) {
   return true;
 }
 
-bool Worker::record_or_refuse(wire::Tag tag, std::span<const Ref> refs) {
-  if (open_puts_.has_all(refs) && tools_.jobs->record(refs)) return true;
+bool Worker::record_or_refuse(wire::Tag tag, std::span<const Ref> refs, bool are_forwarded) {
+  if (open_puts_.has_all(refs) && tools_.jobs->record(refs, are_forwarded)) return true;
   const Failure ended{ErrorCode::kJobEnded, Cause::kNone, tools_.context.settings.self};
   wire::append(outbox(), wire::Done{tag}, std::vector(refs.size(), wire::Outcome{0, ended}));
   return false;
 }
 
 void Worker::save_here(wire::Tag tag, std::span<const Pin> copies) {
+  if (tools_.context.draining && !copies.empty()) {
+    return pass_on(tag, copies, *tools_.transfer.roster().shares().find(copies.front()->id.owner));
+  }
+  wire::append(outbox(), wire::Done{tag}, make_primaries(copies));
+}
+
+bool Worker::save_and_forward(const wire::In<wire::Seal>& seal, std::span<const Pin> copies,
+                              wire::Tag scatter) {
+  std::vector<wire::Outcome> outcomes = make_primaries(copies);
+  std::vector<Ref> saved;
+  for (std::size_t i = 0; i < outcomes.size(); ++i) {
+    if (!outcomes[i].failure) saved.push_back(seal.items[i]);
+  }
+  if (!saved.empty()) return start<ForwardedPut>(seal.tag, saved, std::move(outcomes), scatter);
+  wire::append(outbox(), wire::Done{seal.tag}, outcomes);
+  return true;
+}
+
+std::vector<wire::Outcome> Worker::make_primaries(std::span<const Pin> copies) {
   Transfer& transfer = tools_.transfer;
   const Address& self = tools_.context.settings.self;
-  if (tools_.context.draining && !copies.empty()) {
-    return pass_on(tag, copies, *transfer.roster().shares().find(copies.front()->id.owner));
-  }
   std::vector<wire::Outcome> outcomes(copies.size());
   for (std::size_t i = 0; i < copies.size(); ++i) {
     if (tools_.store.is_within_quota(copies[i]->id.owner, copies[i]->layout().footprint())) {
@@ -290,7 +318,7 @@ void Worker::save_here(wire::Tag tag, std::span<const Pin> copies) {
       outcomes[i].failure = {ErrorCode::kStoreFull, Cause::kOverQuota, self};
     }
   }
-  wire::append(outbox(), wire::Done{tag}, outcomes);
+  return outcomes;
 }
 
 // The copies here are only cache. This node is their steward, and answers once it has made all the

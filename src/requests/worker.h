@@ -108,7 +108,7 @@ class Worker {
   void save_here(wire::Tag tag, std::span<const Pin> copies);
 
   // Records those of them that are a job's. False if that has ended, and the call is answered.
-  bool record_or_refuse(wire::Tag tag, std::span<const Ref> refs);
+  bool record_or_refuse(wire::Tag tag, std::span<const Ref> refs, bool are_forwarded = false);
 
   // Sends wire::Recall, if a stream has handed over a view since the last one.
   void recall_streamed_views();
@@ -170,6 +170,9 @@ class Worker {
   bool on_scatter(const wire::In<wire::Scatter>& scatter);
   bool on_renew(const wire::Renew& renew);
   bool on_seal(const wire::In<wire::Seal>& seal);
+  std::vector<wire::Outcome> make_primaries(std::span<const Pin> copies);
+  bool save_and_forward(const wire::In<wire::Seal>& seal, std::span<const Pin> copies,
+                        wire::Tag scatter);
   void pass_on(wire::Tag tag, std::span<const Pin> copies, const Share& share);
   bool on_get_range(const wire::In<wire::GetRange>& get);
   bool on_locate(const wire::In<wire::Locate>& locate);

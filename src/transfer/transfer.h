@@ -49,6 +49,7 @@ class Transfer {
   Handovers& handovers() { return handovers_; }
   const Handovers& handovers() const { return handovers_; }
   void set_image_maker(ImageMaker& maker) { arrivals_.set_image_maker(maker); }
+  void set_chain(Chain& chain) { arrivals_.set_chain(chain); }
   Bookings& bookings() { return bookings_; }
   const Bookings& bookings() const { return bookings_; }
   Drain& drain() { return drain_; }

@@ -139,17 +139,38 @@ struct Seek {
   Tag receipt = 0;  // Not zero: every member ends its answer with a Recorded of this tag.
 };
 
+// Goes ahead of a put's objects or its Commit, so that their holder can be a witness. A home passes
+// it on. See jobs/publisher.h. What it says stays true, so the highest of each number counts.
+struct WriteTerm {
+  static constexpr std::uint32_t kKind = 317;
+  OwnerId share;
+  std::uint64_t founder;          // Its incarnation.
+  std::uint64_t term;             // It has reached this one.
+  std::uint64_t published_below;  // All lower numbers are published, or their puts have failed.
+};
+
+struct ForwardedCopy {
+  std::uint64_t number;
+  std::uint64_t incarnation;  // Of the holder. Zero: it was asked, and has not answered.
+  Address holder;
+  std::array<std::uint8_t, 6> unused{};
+};
+
+// A home to a founder, just ahead of its Stored. The home and these holders are witnesses.
+struct Forwarded {
+  static constexpr std::uint32_t kKind = 318;
+  using Item = ForwardedCopy;
+  OwnerId share;
+  std::uint64_t incarnation;
+};
+
 // A founder to a holder. Items: copies that are no longer provisional. Answered by Committed, if
 // there is a tag.
 struct Commit {
   static constexpr std::uint32_t kKind = 314;
   using Item = std::uint64_t;
   OwnerId share;
-  Tag tag;
-  // With a tag, the holder is a witness. See jobs/publisher.h.
-  std::uint64_t founder = 0;          // Its incarnation.
-  std::uint64_t serial = 0;           // It rises with each of these.
-  std::uint64_t published_below = 0;  // Of the numbers that it has sent to any witness.
+  Tag tag;                       // With one, the holder is a witness, and a WriteTerm goes ahead.
   std::uint64_t is_for_log = 0;  // Not zero: the node is only a witness, and need have no copy.
 };
 
@@ -170,8 +191,8 @@ struct AskCommit {
   Route share;
 };
 
-using JobPeerKinds =
-    Kinds<Describe, Ended, TellFrees, Recorded, RollCall, Holdings, HoldingsNoted, AskRefs, RefPage,
-          Seek, Commit, Committed, AskCommit, AskWitnessed, Witnessed, Inherit>;
+using JobPeerKinds = Kinds<Describe, Ended, TellFrees, Recorded, RollCall, Holdings, HoldingsNoted,
+                           AskRefs, RefPage, Seek, WriteTerm, Forwarded, Commit, Committed,
+                           AskCommit, AskWitnessed, Witnessed, Inherit>;
 
 }  // namespace plasmid::wire

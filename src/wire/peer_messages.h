@@ -218,7 +218,8 @@ struct Offer {
   std::uint32_t age_ms = 0;       // Of the call, whose timeout has been running for that long.
   std::uint8_t is_repeat = 0;     // An earlier offer may have been stored, and its answer lost.
   std::uint8_t follows_loss = 0;  // As in Place.
-  std::uint16_t is_for_put = 0;   // As in Place.
+  std::uint8_t is_for_put = 0;    // As in Place.
+  std::uint8_t is_chained = 0;    // A scatter's home is to forward it, or is forwarding it.
   std::uint16_t is_handover = 0;  // The sender asks for its own sake, and no owner has ordered it.
   Resort resort = Resort::kNone;
   CallNumber call = 0;  // Of a scatter. It gets booked or spare room, or else Cause::kNotBooked.

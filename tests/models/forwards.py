@@ -128,4 +128,6 @@ class Model:
 
 def check(partners: int, mutation: str | None = None) -> Verdict:
     model = Model(mutation)
-    return explore(State((Partner(),) * partners, (Belief(),) * partners), model.steps, model.is_bad)
+    return explore(
+        State((Partner(),) * partners, (Belief(),) * partners), model.steps, model.is_bad
+    )

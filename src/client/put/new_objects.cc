@@ -155,7 +155,8 @@ Result<std::span<const wire::Outcome>> NewObjects::wait_for_room(Deadline& deadl
 
 void NewObjects::seal(Unclaimed& unclaimed) {
   saving_.is_in_job() ? unclaimed.add(refs_) : session_.issue(refs_);
-  if (count_staged() > 0) call_.throttle();  // The node answers any other seal at once.
+  // The node answers any other seal at once.
+  if (count_staged() > 0 || (saving_.is_in_job() && saving_.copies > 1)) call_.throttle();
   call_.send(wire::Seal{}, refs_);
   step_ = Step::kSealed;
 }

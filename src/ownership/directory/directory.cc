@@ -31,7 +31,7 @@ void Directory::issue(Ref& ref) {
   record(ref);
 }
 
-void Directory::record(const Ref& ref) {
+Record& Directory::record(const Ref& ref) {
   const HolderIndex home = holders_.index_of(ref.home);
   holders_.rely_on(home);
   Record& record = records_[ref.id.number];
@@ -42,6 +42,7 @@ void Directory::record(const Ref& ref) {
   Location& location = record.find_or_add(home);
   location.set(Role::kKept);
   location.set_home(true);
+  return record;
 }
 
 void Directory::abandon(std::span<const std::uint64_t> numbers, Time now) {
@@ -301,9 +302,11 @@ void Directory::on_replicate(const wire::In<wire::Replicate>& request) {
   for (const std::uint64_t number : request.items) {
     Record* record = records_.find(number);
     if (record == nullptr) continue;
-    if (record->kept() < copies) record->is_being_put = true;
-    if (copies <= record->copies) continue;
-    if (std::exchange(record->copies, copies) == 1) ++replicated_;
+    const bool was_forwarded = record->is_forwarded;
+    record->is_forwarded = false;
+    record->is_being_put = record->kept() < copies || (record->is_being_put && !was_forwarded);
+    if (copies <= record->copies && !was_forwarded) continue;
+    if (copies > record->copies && std::exchange(record->copies, copies) == 1) ++replicated_;
     for (Location& location : record->locations) {
       if (location.role() == Role::kAbsent) location.set(Role::kUnsure);
       if (location.role() != Role::kKept) continue;

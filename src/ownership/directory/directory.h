@@ -25,8 +25,9 @@
 namespace plasmid {
 
 namespace wire {
+struct ForwardedCopy;
 struct Holding;
-}
+}  // namespace wire
 
 class Directory {
  public:
@@ -45,7 +46,7 @@ class Directory {
     return std::exchange(next_number_, next_number_ + count);
   }
   // An object is recorded at its home before it gets there, so that no copy is ever unknown.
-  void record(const Ref& ref);
+  Record& record(const Ref& ref);
 
   // Frees objects with no answer: their refs were never handed out, or nobody else holds them.
   void abandon(std::span<const std::uint64_t> numbers, Time now);
@@ -101,6 +102,13 @@ class Directory {
   bool is_repairing() const { return repairs_.is_active(); }
   // For a Roster without its items.
   void on_roster(const wire::Roster& roster, std::shared_ptr<const Ring> ring, Time now);
+  // For an object whose home is to make its further copies.
+  void record_forwarded(const Ref& ref, std::uint8_t copies);
+  // A home's word, in which an incarnation is zero unless it is the holder's present one. False if
+  // the object has been freed.
+  bool on_forwarded(HolderIndex home, HolderIndex holder, const wire::ForwardedCopy& copy);
+  // For on_forwarded(). It applies the holders' news.
+  HolderIndex prepare_for(const Address& holder, Time now);
   // Adopts the objects that it does not know. False if some copy could not be recorded.
   bool on_holdings(const Address& holder, std::span<const wire::Holding> holdings, bool is_anew,
                    std::uint8_t copies, Time now);
@@ -144,6 +152,8 @@ class Directory {
   Set<HolderIndex> declined_;  // The holders that have a copy which is not recorded.
   // Those that may keep copies for which there was no room in the records. Searches are told.
   std::set<HolderIndex> unrecorded_;
+  // The lowest number that was given out after each holder last began its reports anew.
+  Map<HolderIndex, std::uint64_t> relisted_below_;
   Set<HolderIndex> reporters_;      // Of on_holdings().
   std::unique_ptr<Random> random_;  // It is large, and a node may have many stewards.
   std::uint64_t next_number_ = 1;

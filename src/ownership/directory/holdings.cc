@@ -14,11 +14,56 @@ void Directory::on_roster(const wire::Roster& roster, std::shared_ptr<const Ring
   schedule(now);
 }
 
+void Directory::record_forwarded(const Ref& ref, std::uint8_t copies) {
+  Record& made = record(ref);
+  made.is_forwarded = made.is_being_put = true;
+  if (std::exchange(made.copies, copies) == 1) ++replicated_;
+}
+
+HolderIndex Directory::prepare_for(const Address& holder, Time now) {
+  const HolderIndex index = holders_.index_of(holder);
+  holders_.rely_on(index);
+  apply_news();
+  schedule(now);
+  return index;
+}
+
+// The holder's own reports take another path, and may be newer. So whatever they have said stands.
+bool Directory::on_forwarded(HolderIndex home, HolderIndex holder,
+                             const wire::ForwardedCopy& copy) {
+  Record* record = records_.find(copy.number);
+  if (record == nullptr) return false;
+  const Location* known = record->find(holder);
+  const std::uint64_t* relisted = find_in(relisted_below_, holder);
+  const bool is_refuted = known != nullptr ? known->role() != Role::kKept
+                                           : relisted != nullptr && copy.number < *relisted;
+  const bool counts = copy.incarnation != 0 && !is_refuted && !holders_.is_down(holder) &&
+                      holders_.is_listed(holder) && (known != nullptr || !record->is_saved());
+  if (!record->is_forwarded || !counts) {
+    if (known == nullptr) record->find_or_add(holder).doubt();
+    repairs_.look_at(copy.number, *record);
+    return true;
+  }
+  if (known == nullptr) record->locations.add({holder, Role::kKept});
+  for (Location& at : record->locations) {
+    if (at.role() == Role::kKept && (at.holder() == holder || at.holder() == home))
+      at.make_witness();
+  }
+  if (std::ranges::count_if(record->locations, &Location::is_witness) < record->copies) return true;
+  record->is_forwarded = record->is_being_put = false;
+  for (const Location& at : record->locations) {
+    if (at.is_witness()) holders_.guard(at.holder());
+  }
+  repairs_.look_at(copy.number, *record);
+  return true;
+}
+
 bool Directory::on_holdings(const Address& holder, std::span<const wire::Holding> holdings,
                             bool is_anew, std::uint8_t copies, Time now) {
   const HolderIndex reporter = holders_.index_of(holder);
   const bool is_known = !reporters_.insert(reporter).second || next_number_ > 1;
   if (is_anew && is_known) holders_.on_emptied(reporter);
+  if (is_anew && next_number_ > 1) relisted_below_[reporter] = next_number_;
   if (holders_.is_down(reporter)) holders_.check(reporter);
   drops_.on_heard(holder, now);
   apply_news();
@@ -44,7 +89,9 @@ bool Directory::on_holdings(const Address& holder, std::span<const wire::Holding
         (change == wire::Change::kUnreadable && known != nullptr && !known->is_unreadable())) {
       recall_the_declined();
     }
+    const bool may_yet_be_named = record->is_forwarded && (known == nullptr || !known->is_home());
     is_held ? note_role(number, *record, reporter, change) : record->forget(reporter);
+    if (!is_held && may_yet_be_named) record->find_or_add(reporter);
     if (change == wire::Change::kKept && is_at_home != 0) record->find(reporter)->set_home(true);
     if (change == wire::Change::kDamaged && record->kept() == 0) record->damaged = true;
     doubt_if_down(*record);

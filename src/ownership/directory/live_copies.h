@@ -26,6 +26,7 @@ class LiveCopies {
 
   // There are too many primaries, or too few and something to make another from.
   bool need_work() const {
+    if (record_.is_forwarded) return false;
     const bool saved = record_.is_saved();
     if (saved ? could_spread() : source_beyond_cut() != nullptr) return true;
     return best([&](const Location& at) {

@@ -36,11 +36,16 @@ class Location {
   Role role() const { return static_cast<Role>((packed_ & kRoleMask) >> 1); }
   void set(Role role) {
     packed_ = (packed_ & ~kRoleMask) | (static_cast<std::uint32_t>(role) << 1);
+    packed_ &= ~kWitness;
     if (role == Role::kSpare) return;
     set_known_primary(role == Role::kKept);
     set_refused_promotion(false);
     if (role == Role::kKept) set_demoted(false);
   }
+
+  // It is a forwarded put's primary, which its holder has logged. So it needs no commit.
+  bool is_witness() const { return (packed_ & kWitness) != 0; }
+  void make_witness() { packed_ |= kWitness; }
 
   // Its holder has said that it has a primary. A spare may instead have been only asked to keep
   // one.
@@ -96,7 +101,8 @@ class Location {
   static constexpr std::uint32_t kKnownPrimary = 0b1000000;
   static constexpr std::uint32_t kRefusedPromotion = 0b10000000;
   static constexpr std::uint32_t kDemoted = 0b100000000;
-  static constexpr std::uint32_t kFlagBits = 9;
+  static constexpr std::uint32_t kWitness = 0b1000000000;
+  static constexpr std::uint32_t kFlagBits = 10;
 
   std::uint32_t packed_ = 0;
 };
@@ -183,11 +189,12 @@ enum class Lack : std::uint8_t { kNone, kSomeCopies, kAllCopies };
 // One object. There may be millions, so it is packed.
 struct Record {
   static constexpr std::uint8_t kMostHistories = 63;
-  static constexpr std::uint64_t kSizeMask = (std::uint64_t{1} << 45) - 1;
+  static constexpr std::uint64_t kSizeMask = (std::uint64_t{1} << 44) - 1;
 
   Locations locations;
   std::uint64_t checksum = 0;
-  std::uint64_t size : 45 = 0;
+  std::uint64_t size : 44 = 0;
+  bool is_forwarded : 1 = false;  // Its home has yet to name all its copies.
   Lack lack : 2 = Lack::kNone;
   bool is_being_put : 1 = false;  // A call waits for it to have all its copies for the first time.
   std::uint8_t copies = 1;        // The primaries that it should have.

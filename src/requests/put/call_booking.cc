@@ -181,10 +181,12 @@ void CallBooking::adopt(Plan plan) {
   }
 }
 
-// Where there is room to spare, the owner does better to favour the partners that are quickest.
+bool CallBooking::must_follow_plan() const {
+  return !plan_.legs.empty() && std::ranges::any_of(parts_ | std::views::values, &Part::is_crowded);
+}
+
 void CallBooking::tell_plan_to(OwnerId owner) {
-  if (plan_.legs.empty() || std::ranges::count(told_of_plan_, owner) > 0) return;
-  if (std::ranges::none_of(parts_ | std::views::values, &Part::is_crowded)) return;
+  if (!must_follow_plan() || std::ranges::count(told_of_plan_, owner) > 0) return;
   told_of_plan_.push_back(owner);
   for_each_part(plan_.legs, wire::kMostItems, [&](auto legs) {
     all_.transfer_.peers().send(kSelf, wire::CopyPlan{{owner}, whole_.call}, legs);

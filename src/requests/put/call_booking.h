@@ -36,6 +36,8 @@ class CallBooking {
   ~CallBooking();
 
   bool has_begun() const { return has_begun_; }
+  // Its further copies must go where it has booked them. Elsewhere homes choose better.
+  bool must_follow_plan() const;
   // The call has sealed objects of that owner, which will make their further copies.
   void tell_plan_to(OwnerId owner);
   // Gives back what is left. REQUIRES: has_begun()

@@ -10,7 +10,7 @@ void OpenPuts::reserve(wire::Tag request, const ObjectId& first, std::uint64_t c
   if (count == 0) return;
   Set<std::uint64_t>& numbers = numbers_[first.owner];
   for (std::uint64_t i = 0; i < count; ++i) numbers.insert(first.number + i);
-  founder_.on_reserved(first.owner, count);
+  founder_.on_reserved(first, count);
   reserved_[request] = {first, count};
   if (reserved_.size() <= 2 * reserved_after_sweep_) return;
   std::erase_if(reserved_, [this](const auto& entry) { return !has(entry.second.first); });
@@ -40,7 +40,7 @@ bool OpenPuts::end(const ObjectId& id) {
   const auto share = numbers_.find(id.owner);
   if (share == numbers_.end() || share->second.erase(id.number) == 0) return false;
   if (share->second.empty()) numbers_.erase(share);
-  founder_.on_settled(id.owner, 1);
+  founder_.on_settled(id);
   return true;
 }
 

@@ -18,10 +18,10 @@ class OpenPuts {
   // It keeps a share open for as long as some of its numbers are here.
   class Founder {
    public:
-    virtual void on_reserved(OwnerId share, std::uint64_t count) = 0;
+    virtual void on_reserved(const ObjectId& first, std::uint64_t count) = 0;
     virtual void on_saved(const ObjectId& id) = 0;
     virtual void on_failed(OwnerId share, std::span<const std::uint64_t> numbers) = 0;
-    virtual void on_settled(OwnerId share, std::uint64_t count) = 0;
+    virtual void on_settled(const ObjectId& id) = 0;
 
    protected:
     ~Founder() = default;

@@ -396,7 +396,7 @@ bool Arrivals::settle_front(OfferQueue& queue) {
   std::size_t& unsettled = senders_.at(queue.peer)->offers;
   wire::Stored stored{0, window(queue.peer), context_.settings.incarnation, queue.id};
   const auto send_stored = [&] {
-    if (stored.offers > 0) peers_.send(queue.peer, stored);
+    if (stored.offers > 0) answer(queue, stored);
     stored.offers = 0;
   };
   for (; queue.started > 0 && queue.offers.front().outcome; --queue.started) {
@@ -422,7 +422,7 @@ bool Arrivals::settle_front(OfferQueue& queue) {
 }
 
 void Arrivals::refuse(OfferQueue& queue, const Failure& failure) {
-  peers_.send(queue.peer, wire::Refused{failure, queue.id, window(queue.peer)});
+  answer(queue, wire::Refused{failure, queue.id, window(queue.peer)});
   if (failure.code == ErrorCode::kCancelled) return;  // The sender knows.
   if (queue.id != wire::QueueId::kPushes) return;
   if (queue.unnoted_refusals++ == 0) queue.watch.emplace(detector_, Party{queue.peer});
@@ -441,9 +441,12 @@ Failure Arrivals::make_visible(Arrival& arrival) {
   Shares& shares = leases_.shares();
   shares.learn(ref);  // It may have ended and been forgotten since the offer.
   const bool is_scattered = arrival.offer.keep == wire::Keep::kScattered;
+  const bool is_chained = arrival.offer.is_chained != 0 && chain_ != nullptr && ref.is_of_job();
+  if (arrival.is_forwarded() && !(is_chained && chain_->take_forwarded(ref)))
+    return failure_here(ErrorCode::kNodeUnreachable, Cause::kUnlisted);
   // A scatter with one copy is over once it is stored.
   const bool has_commit =
-      is_scattered ? copies_of(ref.id.owner) > 1 : arrival.offer.is_for_put != 0;
+      !is_chained && (is_scattered ? copies_of(ref.id.owner) > 1 : arrival.offer.is_for_put != 0);
   const bool is_provisional =
       has_commit && (!arrival.copy->is_visible() || shares.is_provisional(ref.id));
   if (!is_provisional) shares.commit(ref.id);
@@ -457,7 +460,8 @@ Failure Arrivals::make_visible(Arrival& arrival) {
   // publish() does not report a primary. The owner has recorded a scattered object already, but
   // must be told of a placed one. So it must of a repeat, since it may have heard by now that the
   // first copy is gone.
-  if (is_scattered && arrival.offer.is_repeat == 0) store_.make_primary(arrival.copy);
+  if ((is_scattered || arrival.is_forwarded()) && arrival.offer.is_repeat == 0)
+    store_.make_primary(arrival.copy);
   if (!arrival.is_primary()) arrival.copy->mark_pushed();
   if (arrival.offer.is_handover != 0 && arrival.copy->is_visible())
     leases_.report_handed_over(ref.id);
@@ -467,6 +471,7 @@ Failure Arrivals::make_visible(Arrival& arrival) {
   if (arrival.is_primary()) store_.make_primary(arrival.copy);
   if (is_scattered) arrival.copy->set_at_home(true);
   if (is_provisional) shares.await_commit(ref.id);
+  if (is_scattered && is_chained) chain_->forward(arrival.queue.peer, arrival.queue.id, ref);
   return {};
 }
 

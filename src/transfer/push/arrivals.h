@@ -18,6 +18,7 @@
 #include "store/admission.h"
 #include "transfer/bookings.h"
 #include "transfer/pull/fetcher.h"
+#include "transfer/push/chain.h"
 #include "transfer/push/relief.h"
 
 namespace plasmid {
@@ -44,6 +45,7 @@ class Arrivals {
         relief_(context, peers, roster, store, admission, leases) {}
 
   void set_image_maker(ImageMaker& maker) { image_maker_ = &maker; }
+  void set_chain(Chain& chain) { chain_ = &chain; }
 
   // False for a breach of the protocol.
   bool on_offer(PeerId peer, const wire::Offer& offer);
@@ -76,6 +78,7 @@ class Arrivals {
     void on_party_failed(const Failure& failure) override { on_fetched(failure); }
     void stop();
     bool is_primary() const { return offer.keep != wire::Keep::kCache; }
+    bool is_forwarded() const { return offer.is_chained != 0 && wire::is_placement(offer.keep); }
     // A drain's placements look the same as the further copies of a put.
     bool may_be_for_a_call() const {
       return is_primary() && offer.keep != wire::Keep::kPromoted && offer.follows_loss == 0 &&
@@ -197,6 +200,11 @@ class Arrivals {
   void tell_of_failures(const OfferQueue& queue);
   bool settle_front(OfferQueue& queue);
   void refuse(OfferQueue& queue, const Failure& failure);
+  template <class Answer>
+  void answer(const OfferQueue& queue, const Answer& message) {
+    Buffer* held = chain_ != nullptr ? chain_->held_answers(queue.peer, queue.id) : nullptr;
+    held != nullptr ? wire::append(*held, message) : peers_.send(queue.peer, message);
+  }
   bool is_over_quota(const Copy& copy) const {
     return !copy.primary && !store_.is_within_quota(copy.id.owner, copy.layout().footprint());
   }
@@ -209,6 +217,7 @@ class Arrivals {
   }
 
   // In refusals.cc.
+  const Copy* copy_with_room(const Arrival& arrival) const;
   Failure decline(const Arrival& arrival) const;
   bool reconsider_after_drain(Arrival& arrival);
   void take_booked_room(Arrival& arrival);
@@ -232,6 +241,7 @@ class Arrivals {
   Restorer& restorer_;
   Relief relief_;
   ImageMaker* image_maker_ = nullptr;
+  Chain* chain_ = nullptr;
   StableMap<PeerId, FromPeer> senders_;
   std::size_t queues_ = 0;  // Of all senders.
   List<OfferQueue> changed_;

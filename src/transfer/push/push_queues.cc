@@ -24,6 +24,7 @@ bool may_go_elsewhere(const PushOrder& order) {
 PushQueues::Key PushQueues::key_of(const PushOrder& order, const Ref& ref) {
   if (order.keep == wire::Keep::kCache) return {};
   if (order.keep == wire::Keep::kScattered) return {order.keep, ref.id.owner, order.scatter};
+  if (order.occasion.is_chained) return {order.keep};  // They are refused rather than wait.
   return {order.keep, ref.id.owner, 0, ref.home, wire::size_class(order.keep, ref.size)};
 }
 
@@ -459,7 +460,8 @@ void PushQueues::offer_more(Queue& queue) {
         wire::Offer{item.ref, holds(item.ref) ? 1U : 0U, entry.order->keep, queue.id, entry.number,
                     age_ms(*entry.order), std::exchange(entry.was_offered, true),
                     entry.order->occasion.follows_loss, entry.order->occasion.is_for_put,
-                    entry.order->is_handover, entry.order->resort, entry.order->occasion.call});
+                    entry.order->occasion.is_chained, entry.order->is_handover, entry.order->resort,
+                    entry.order->occasion.call});
   }
 }
 

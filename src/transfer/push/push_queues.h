@@ -57,7 +57,8 @@ struct PushOrder {
   struct Occasion {
     bool follows_loss;
     bool is_for_put;
-    wire::CallNumber call;  // See wire::Offer.
+    wire::CallNumber call;  // See wire::Offer,
+    bool is_chained;        // and so for this.
   };
 
   std::size_t size() const { return intake ? intake->refs.items().size() : items.size(); }

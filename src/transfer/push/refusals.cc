@@ -3,10 +3,16 @@
 
 namespace plasmid {
 
+// A founder that is its home's partner has the object staged, which is not yet room to keep it.
+const Copy* Arrivals::copy_with_room(const Arrival& arrival) const {
+  const Copy* copy = store_.find(arrival.offer.ref.id);
+  return copy != nullptr && copy->staged && arrival.is_forwarded() ? nullptr : copy;
+}
+
 void Arrivals::take_booked_room(Arrival& arrival) {
   const wire::Offer& offer = arrival.offer;
   if (arrival.outcome || context_.draining || !arrival.may_be_for_a_call()) return;
-  if (store_.find(offer.ref.id) != nullptr) return;
+  if (copy_with_room(arrival) != nullptr) return;
   const OwnerId owner = offer.ref.id.owner;
   const std::uint64_t bytes = Layout(offer.ref.size).footprint();
   const bool is_scattered = offer.keep == wire::Keep::kScattered;
@@ -95,7 +101,7 @@ Failure Arrivals::decline(const Arrival& arrival) const {
   const bool may_go_elsewhere = keep == wire::Keep::kIfRoomy || keep == wire::Keep::kPromoted;
   if (may_go_elsewhere && relief_.is_giving_up(ref.id))
     return failure_here(ErrorCode::kStoreFull, Cause::kFull);
-  return keep == wire::Keep::kVouch ? Failure{} : why_no_room(arrival, copy);
+  return keep == wire::Keep::kVouch ? Failure{} : why_no_room(arrival, copy_with_room(arrival));
 }
 
 // A promotion may have been declined while it waited behind the scatter of its object. If the drain

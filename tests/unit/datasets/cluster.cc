@@ -224,6 +224,7 @@ void TestNode::sort_messages(PeerId link) {
     if (!is_view_link(link))
       cluster_.pairs.insert(std::minmax({number_at(kSelf), number_at(link)}));
     if (message.kind == wire::Offer::kKind) ++cluster_.offers;
+    ++cluster_.sent[message.kind];
     if (cluster_.should_hold && wire::DatasetPeerKinds::include(message)) {
       Letter letter{number_at(kSelf), number_at(link), {bytes.begin(), bytes.end()}};
       if (cluster_.should_hold(letter)) {

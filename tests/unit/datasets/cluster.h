@@ -80,6 +80,10 @@ class TestNode final : private Links, private WorkerLinks {
     EXPECT_TRUE(core_.on_worker_message(worker_, first_in(encoded(message...))));
   }
 
+  // The test speaks for it, and reads its mail.
+  OwnerId add_scripted_worker() { return mail_.try_emplace(core_.add_worker()).first->first; }
+  Buffer& mail_of(OwnerId worker) { return mail_.at(worker); }
+
   void set_draining(bool is_draining) {
     say(wire::Drain{next_tag_++, is_draining ? wire::Drain::kStart : wire::Drain::kStop});
   }
@@ -112,7 +116,9 @@ class TestNode final : private Links, private WorkerLinks {
   Buffer& outbox(PeerId link) override {
     return is_catalog_link(link) ? to_catalog_ : unsorted_[link];
   }
-  Buffer& outbox(OwnerId /*worker*/) override { return replies_; }
+  Buffer& outbox(OwnerId worker) override {
+    return mail_.contains(worker) ? mail_of(worker) : replies_;
+  }
   void send_piece(PeerId peer, wire::Piece piece, std::uint64_t offset) override;
   void disconnect(PeerId link) override;
 
@@ -136,6 +142,7 @@ class TestNode final : private Links, private WorkerLinks {
   Buffer memory_;
   Buffer replies_;
   Buffer parts_;
+  std::map<OwnerId, Buffer> mail_;
   std::map<PeerId, Buffer> unsorted_;
   std::map<PeerId, Channel> channels_;
   std::vector<PeerId> hung_up_;
@@ -202,8 +209,9 @@ class Cluster {
   // Without `has_proof`, it has lost the file of its earlier lives.
   void restart(int number, bool has_proof = true);
 
-  std::size_t offers = 0;               // That have been sent.
-  std::set<std::pair<int, int>> pairs;  // That have spoken of anything but the view.
+  std::size_t offers = 0;                     // That have been sent.
+  std::map<std::uint32_t, std::size_t> sent;  // Messages, by kind.
+  std::set<std::pair<int, int>> pairs;        // That have spoken of anything but the view.
 
   Key name_for(const Key& key) const { return names_.contains(key) ? names_.at(key) : key; }
 

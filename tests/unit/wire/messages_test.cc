@@ -188,9 +188,11 @@ const Table kOfJobs{
     {310, {56, 0}},   // AskRefs
     {311, {80, 72}},  // RefPage
     {313, {16, 16}},  // Seek
-    {314, {48, 8}},   // Commit
+    {314, {24, 8}},   // Commit
     {315, {40, 0}},   // Committed
     {316, {32, 8}},   // AskCommit
+    {317, {32, 0}},   // WriteTerm
+    {318, {16, 40}},  // Forwarded
     {370, {80, 0}},   // Book
     {371, {24, 1}},   // Booked
     {372, {40, 48}},  // CopyPlan

@@ -1,0 +1,220 @@
+#include "jobs/forwarder.h"
+
+#include <algorithm>
+#include <ranges>
+
+namespace plasmid::jobs {
+namespace {
+
+constexpr std::size_t kMostInBatch = 1024;
+// So many partners may refuse or be late. The steward then searches further, and may insist.
+constexpr std::size_t kMostPassedOver = 4;
+
+}  // namespace
+
+Forwarder::~Forwarder() {
+  for (Batch& batch : batches_) {
+    for (Attempt& attempt : batch.attempts) attempt.order->on_done = [] {};
+  }
+}
+
+bool Forwarder::take_forwarded(const Ref& ref) {
+  if (!log_.add(ref.id)) return false;
+  reports_.report_later(ref.id);
+  return true;
+}
+
+void Forwarder::forward(PeerId founder, wire::QueueId queue, const Ref& ref) {
+  if (copies_of(ref.id.owner) < 2 || !log_.add(ref.id)) return;
+  auto& line = lines_[{founder, queue}];
+  if (line.empty() || !line.back()->held.empty() || line.back()->share != ref.id.owner)
+    line.push_back(std::make_shared<Answer>(Answer{founder, ref.id.owner, 0, {}, queue}));
+  add(ref, line.back());
+}
+
+Buffer* Forwarder::held_answers(PeerId founder, wire::QueueId queue) {
+  const auto line = lines_.find({founder, queue});
+  return line == lines_.end() ? nullptr : &line->second.back()->held;
+}
+
+std::shared_ptr<Forwarder::Answer> Forwarder::forward(std::span<const Ref> refs) {
+  auto answer = std::make_shared<Answer>(Answer{kSelf, refs.front().id.owner});
+  for (const Ref& ref : refs) add(ref, answer);
+  return answer;
+}
+
+void Forwarder::add(const Ref& ref, const std::shared_ptr<Answer>& answer) {
+  const std::uint8_t copies = copies_of(ref.id.owner);
+  Batch*& batch = filling_[copies];
+  if (batch == nullptr || batch->bytes >= Partners::kBytesInTurn ||
+      batch->objects.size() == kMostInBatch) {
+    batch = &batches_.emplace_front();
+    batch->place = batches_.begin();
+    changed_.push_back(*batch);
+  }
+  batch->objects.push_back({ref, answer, static_cast<std::uint8_t>(copies - 1)});
+  batch->bytes += ref.size;
+  ++answer->unfinished;
+}
+
+// An order that outlived its connection might be answered by two lives of the partner.
+void Forwarder::on_reset(PeerId node) {
+  for (auto line = lines_.lower_bound({node, {}});
+       line != lines_.end() && line->first.first == node; line = lines_.erase(line)) {
+    for (const auto& answer : line->second) answer->is_void = true;
+  }
+  for (Batch& batch : batches_) {
+    batch.attempts.remove_if([&](Attempt& attempt) {
+      if (attempt.load.to != node) return false;
+      partners_.on_refused(attempt.load, {ErrorCode::kNodeUnreachable, Cause::kReset});
+      cancel(batch, attempt);
+      enlist(changed_, batch);
+      return true;
+    });
+  }
+}
+
+void Forwarder::flush() {
+  filling_.clear();
+  if (late_at_ <= cluster_.context.now) {
+    late_at_ = kNever;
+    for (Batch& batch : batches_ | std::views::reverse) enlist(changed_, batch);
+  }
+  while (!changed_.empty()) advance(take_front(changed_));
+  if (batches_.empty()) late_at_ = kNever;
+}
+
+void Forwarder::advance(Batch& batch) {
+  const Time now = cluster_.context.now;
+  batch.attempts.remove_if([&](const Attempt& attempt) {
+    if (attempt.life) settle(batch, attempt);
+    return attempt.life.has_value();
+  });
+  std::ptrdiff_t lacking = 0;
+  for (Object& object : batch.objects) {
+    if (!object.answer) continue;
+    const Copy* copy = cluster_.store.find(object.ref.id);
+    if (object.lacking > 0 && copy != nullptr && copy->is_whole() && !object.answer->is_void) {
+      lacking = std::max<std::ptrdiff_t>(lacking, object.lacking);
+      continue;
+    }
+    for (const Attempt& attempt : batch.attempts) name(object, attempt.load.to, 0);
+    finish(object);
+  }
+  lacking -= std::ranges::count(batch.attempts, false, &Attempt::is_hedged);
+  while (lacking > 0 && ask_another(batch)) --lacking;
+  const bool is_over =
+      batch.attempts.empty() ||
+      std::ranges::none_of(batch.objects, [](const Object& of) { return of.answer != nullptr; });
+  for (Attempt& attempt : batch.attempts) {
+    Partners::Load& load = attempt.load;
+    if (is_over) {
+      attempt.is_hedged ? partners_.on_overtaken(load) : partners_.on_needless(load);
+      cancel(batch, attempt);
+    } else if (!attempt.is_hedged && load.late_at <= now) {
+      attempt.is_hedged = partners_.may_hedge(load);
+      if (attempt.is_hedged && !ask_another(batch)) attempt.is_hedged = false;
+      load.late_at = now + std::min(now - load.began, cluster_.context.length_of(1));
+    }
+    if (!is_over && !attempt.is_hedged) late_at_ = std::min(late_at_, load.late_at);
+  }
+  if (!is_over) return;
+  for (Object& object : batch.objects) {
+    if (object.answer) finish(object);
+  }
+  batches_.erase(batch.place);
+}
+
+void Forwarder::settle(Batch& batch, const Attempt& attempt) {
+  Failure refusal;
+  bool has_any = false;
+  for (std::size_t i = 0; i < attempt.objects.size(); ++i) {
+    Object& object = batch.objects[attempt.objects[i]];
+    if (const Failure& failure = attempt.order->items[i].failure) {
+      refusal = failure;
+    } else if (object.answer) {
+      has_any = true;
+      name(object, attempt.load.to, *attempt.life);
+      if (object.lacking > 0) --object.lacking;
+    }
+  }
+  refusal ? partners_.on_refused(attempt.load, refusal) : partners_.on_stored(attempt.load);
+  if (has_any && !refusal) batch.holders.push_back(attempt.load.to);
+}
+
+bool Forwarder::ask_another(Batch& batch) {
+  if (batch.asked.size() >= copies_of(batch.objects.front().ref.id.owner) + kMostPassedOver)
+    return false;
+  std::vector<PeerId> counted = batch.holders;
+  for (const Attempt& attempt : batch.attempts) {
+    if (!attempt.is_hedged) counted.push_back(attempt.load.to);
+  }
+  const std::optional<PeerId> to = partners_.choose(batch.asked, counted);
+  if (to) start(batch, *to);
+  return to.has_value();
+}
+
+void Forwarder::start(Batch& batch, PeerId to) {
+  auto order = std::make_shared<PushOrder>(PushOrder{.items = {},
+                                                     .on_done = {},
+                                                     .keep = wire::Keep::kIfRoomy,
+                                                     .since = cluster_.context.now,
+                                                     .occasion = {false, true, 0, true}});
+  std::vector<std::uint32_t> objects;
+  objects.reserve(batch.objects.size());
+  order->items.reserve(batch.objects.size());
+  std::uint64_t bytes = 0;
+  for (std::uint32_t place = 0; place < batch.objects.size(); ++place) {
+    const Object& object = batch.objects[place];
+    if (!object.answer) continue;
+    const OwnerId share = object.ref.id.owner;
+    if (order->items.empty() || order->items.back().ref.id.owner != share) {
+      cluster_.shares.describe_to(to, share);
+      if (const wire::WriteTerm* term = log_.term_of(share)) cluster_.peers.send(to, *term);
+    }
+    objects.push_back(place);
+    order->items.push_back({object.ref, to});
+    bytes += object.ref.size;
+  }
+  batch.asked.push_back(to);
+  Attempt& attempt = batch.attempts.emplace_back(
+      Attempt{partners_.begin(to, bytes), std::move(order), std::move(objects)});
+  attempt.order->on_done = [this, &batch, &attempt] {
+    attempt.life = cluster_.peers.incarnation(attempt.load.to).value_or(0);
+    enlist(changed_, batch);
+  };
+  cluster_.tools.transfer.pushes().start(attempt.order);
+}
+
+// The partner may have stored some all the same.
+void Forwarder::cancel(Batch& batch, Attempt& attempt) {
+  cluster_.tools.transfer.pushes().cancel(*attempt.order);
+  for (const std::uint32_t place : attempt.objects) {
+    if (batch.objects[place].answer) name(batch.objects[place], attempt.load.to, 0);
+  }
+}
+
+void Forwarder::name(const Object& object, PeerId holder, std::uint64_t life) const {
+  object.answer->copies.push_back({object.ref.id.number, life, cluster_.peers.address(holder)});
+}
+
+void Forwarder::finish(Object& object) {
+  const std::shared_ptr<Answer> answer = std::move(object.answer);
+  if (--answer->unfinished > 0 || answer->is_void) return;
+  if (!answer->queue) return send(*answer);
+  const auto line = lines_.find({answer->founder, *answer->queue});
+  auto& answers = line->second;
+  for (; !answers.empty() && answers.front()->unfinished == 0; answers.pop_front())
+    send(*answers.front());
+  if (answers.empty()) lines_.erase(line);
+}
+
+void Forwarder::send(Answer& answer) {
+  const wire::Forwarded forwarded{answer.share, cluster_.context.settings.incarnation};
+  for_each_part(answer.copies, kMostInBatch,
+                [&](auto part) { cluster_.peers.send(answer.founder, forwarded, part); });
+  if (!answer.held.empty()) cluster_.peers.send_encoded(answer.founder, answer.held);
+  if (answer.on_sent) answer.on_sent();
+}
+
+}  // namespace plasmid::jobs

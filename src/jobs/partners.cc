@@ -1,0 +1,136 @@
+#include "jobs/partners.h"
+
+#include <algorithm>
+#include <boost/container/small_vector.hpp>
+#include <ranges>
+
+namespace plasmid::jobs {
+namespace {
+
+constexpr std::size_t kMostInLine = 64;
+constexpr std::uint64_t kBytesInPace = 128 * kKiB;
+constexpr int kLateAfterPaces = 4;
+// Threads wake later than this often enough, on a machine that is merely busy.
+constexpr Duration kLeastPatience = std::chrono::milliseconds(10);
+// Hedges add one part in so many to the traffic, after a burst. A message counts as some bytes.
+constexpr std::int64_t kTrafficOverHedges = 16;
+constexpr std::int64_t kBurstOfHedges = 256 * kKiB;
+constexpr std::uint64_t kLeastCost = 64 * kKiB;
+// A partner that was overtaken comes last for so many times as long as it has held a put up. That
+// doubles each time in a row.
+constexpr int kRestOverDelay = 16;
+
+std::int64_t cost_of(const Partners::Load& load) {
+  return static_cast<std::int64_t>(std::max(load.bytes, kLeastCost));
+}
+
+Duration::rep paces_in(const Partners::Load& load) {
+  return static_cast<Duration::rep>(1 + (load.with_earlier / kBytesInPace));
+}
+
+}  // namespace
+
+bool Partners::is_in_new_rack(const wire::RosterEntry& member,
+                              std::span<const PeerId> counted) const {
+  const Ring& ring = cluster_.roster.ring();
+  if (ring.open_racks() <= counted.size() + 1) return true;
+  return member.rack != cluster_.context.settings.rack &&
+         std::ranges::none_of(counted, [&](PeerId other) {
+           const wire::RosterEntry* entry = ring.find(cluster_.peers.address(other));
+           return entry != nullptr && entry->rack == member.rack;
+         });
+}
+
+// The one whose turn it is, or else the one with the least to do. Members beyond the partners are
+// asked only if no partner will do.
+std::optional<PeerId> Partners::choose(std::span<const PeerId> asked,
+                                       std::span<const PeerId> counted) {
+  const Ring& ring = cluster_.roster.ring();
+  const Time now = cluster_.context.now;
+  std::optional<std::tuple<bool, bool, std::uint64_t, std::size_t, PeerId>> best;
+  std::size_t seen = 0;
+  ring.walk(cluster_.context.settings.self, turns_, [&](Ring::Place place) {
+    const bool is_good = best && !std::get<0>(*best);
+    if (++seen > kMostInLine || (is_good && seen > Ring::kPartners)) return true;
+    const wire::RosterEntry& member = ring.members()[place];
+    if (member.health != wire::Health::kUp || member.is_unheard != 0) return false;
+    const PeerId node = cluster_.peers.id_of(member.address);
+    if (std::ranges::count(asked, node) > 0 || !is_in_new_rack(member, counted)) return false;
+    const Partner& partner = partners_[node];
+    if (partner.full_until > now) return false;
+    const bool is_slow = partner.slow_until > now || (was_slow(partner) && partner.open_bytes > 0);
+    const bool has_turn = node == in_turn_ && bytes_in_turn_ < kBytesInTurn;
+    const std::tuple rank{is_slow, !has_turn, partner.open_bytes, seen, node};
+    if (!best || rank < *best) best = rank;
+    return has_turn && !is_slow;
+  });
+  if (!best) return std::nullopt;
+  const auto [is_slow, lacks_turn, open_bytes, place_in_line, node] = *best;
+  if (lacks_turn && counted.empty()) {
+    in_turn_ = node;
+    bytes_in_turn_ = 0;
+    turns_ += place_in_line;
+  }
+  return node;
+}
+
+bool Partners::was_slow(const Partner& partner) const {
+  return partner.slow_until > cluster_.context.now - cluster_.context.settings.timeout;
+}
+
+// The lower median, so that slow partners do not set it.
+Duration Partners::usual_pace() const {
+  boost::container::small_vector<Duration, Ring::kPartners> paces;
+  for (const Partner& partner : std::views::values(partners_)) {
+    if (partner.pace > Duration()) paces.push_back(partner.pace);
+  }
+  if (paces.empty()) return cluster_.context.length_of(1) / (2 * kLateAfterPaces);
+  const auto median = paces.begin() + ((std::ssize(paces) - 1) / 2);
+  std::ranges::nth_element(paces, median);
+  return *median;
+}
+
+Partners::Load Partners::begin(PeerId to, std::uint64_t bytes) {
+  const Time now = cluster_.context.now;
+  Load load{to, bytes, partners_[to].open_bytes += bytes, now, now};
+  load.late_at += std::max(kLeastPatience, kLateAfterPaces * paces_in(load) * usual_pace());
+  if (to == in_turn_) bytes_in_turn_ += bytes;
+  extra_bytes_ = std::max<std::int64_t>(0, extra_bytes_ - (cost_of(load) / kTrafficOverHedges));
+  return load;
+}
+
+// It rises faster than it falls, so that a burst of load is not taken for a slow partner.
+void Partners::on_stored(const Load& load) {
+  on_needless(load);
+  Duration& pace = partners_[load.to].pace;
+  const Duration took = std::max((cluster_.context.now - load.began) / paces_in(load), Duration(1));
+  pace = pace == Duration() ? took : pace + ((took - pace) / (took > pace ? 2 : 8));
+}
+
+// A quota is one job's, and a lost source is no fault of the partner's.
+void Partners::on_refused(const Load& load, const Failure& why) {
+  on_needless(load);
+  const bool is_full = why.cause == Cause::kFull || why.cause == Cause::kCrowded;
+  if (is_full || why.code == ErrorCode::kNodeUnreachable)
+    partners_[load.to].full_until = cluster_.context.now + cluster_.context.length_of(1);
+}
+
+void Partners::on_overtaken(const Load& load) {
+  on_needless(load);
+  const Context& context = cluster_.context;
+  Partner& partner = partners_[load.to];
+  if (partner.slow_until > context.now) return;
+  partner.times_slow = was_slow(partner) ? std::min(partner.times_slow + 1, 8) : 0;
+  partner.slow_until =
+      context.now + std::min((context.now - load.began) * (kRestOverDelay << partner.times_slow),
+                             context.settings.timeout);
+}
+
+// What waits for a partner that has been found slow may always go elsewhere. It is given little.
+bool Partners::may_hedge(const Load& load) {
+  if (extra_bytes_ >= kBurstOfHedges && !was_slow(partners_[load.to])) return false;
+  extra_bytes_ += cost_of(load);
+  return true;
+}
+
+}  // namespace plasmid::jobs

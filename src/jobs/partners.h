@@ -1,0 +1,63 @@
+// Which partner takes a home's next copies, and when to ask a further one.
+//
+// Partners take turns by bytes, so the small objects of many producers share one frame, and a loss
+// is repaired over several links. A partner is *late* once it has taken several times as long as
+// the others lately have. To ask another then costs traffic, which a budget bounds.
+#pragma once
+
+#include <optional>
+#include <span>
+
+#include "jobs/cluster.h"
+
+namespace plasmid::jobs {
+
+class Partners {
+ public:
+  static constexpr std::uint64_t kBytesInTurn = kMiB;
+
+  // Copies that are on their way to one partner.
+  struct Load {
+    PeerId to;
+    std::uint64_t bytes;
+    std::uint64_t with_earlier;  // And all that were ahead of them.
+    Time began;
+    Time late_at;
+  };
+
+  explicit Partners(Cluster& cluster) : cluster_(cluster) {}
+
+  // None of `asked`, and in no rack of `counted` or of this node while another rack is up.
+  std::optional<PeerId> choose(std::span<const PeerId> asked, std::span<const PeerId> counted);
+  Load begin(PeerId to, std::uint64_t bytes);
+  // Each load ends in one of these ways.
+  void on_stored(const Load& load);
+  void on_refused(const Load& load, const Failure& why);
+  void on_overtaken(const Load& load);
+  void on_needless(const Load& load) { partners_[load.to].open_bytes -= load.bytes; }
+
+  // Whether a late load may be sent to another partner too. It is then counted as extra.
+  bool may_hedge(const Load& load);
+
+ private:
+  struct Partner {
+    std::uint64_t open_bytes = 0;
+    Duration pace{};                // Smoothed: the time for a round trip, or for kBytesInPace.
+    Time full_until = Time::min();  // It has refused.
+    Time slow_until = Time::min();  // It has been overtaken,
+    int times_slow = 0;             // so often in a row.
+  };
+
+  bool is_in_new_rack(const wire::RosterEntry& member, std::span<const PeerId> counted) const;
+  bool was_slow(const Partner& partner) const;
+  Duration usual_pace() const;
+
+  Cluster& cluster_;
+  Map<PeerId, Partner> partners_;
+  PeerId in_turn_ = kSelf;
+  std::uint64_t bytes_in_turn_ = 0;
+  std::uint64_t turns_ = 0;
+  std::int64_t extra_bytes_ = 0;  // What hedges have cost, less what other loads have earned.
+};
+
+}  // namespace plasmid::jobs

@@ -1,0 +1,230 @@
+// Puts whose further copies their homes make, among real nodes.
+#include "jobs/jobs.h"
+#include "unit/datasets/cluster.h"
+
+namespace plasmid::datasets {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr int kFounder = 0;
+constexpr int kHome = 1;
+
+// A worker on the founder, which goes through a put as the client does.
+class Forwarding : public testing::Test {
+ protected:
+  void begin(int nodes, std::uint16_t copies = 2, int racks = 0) {
+    cluster_.emplace(nodes, Cluster::Options{.store_bytes = 16 * kMiB, .racks = racks});
+    cluster_->pass(2 * kTimeout);
+    worker_ = founder().add_scripted_worker();
+    say(wire::AskJobId{++tag_});
+    job_ = JobId{await<wire::Done>().items.front().value};
+    say(wire::MakeJob{++tag_, {.id = job_, .copies = copies}});
+    await<wire::Done>();
+  }
+
+  TestNode& founder() { return (*cluster_)[kFounder]; }
+
+  template <class... Message>
+  void say(const Message&... message) {
+    EXPECT_TRUE(founder().core().on_worker_message(worker_, first_in(encoded(message...))));
+  }
+
+  template <class Reply>
+  Kept<Reply> await() {
+    std::vector<Kept<Reply>> replies;
+    for (const Time end = cluster_->now() + (2 * kTimeout); cluster_->now() < end;
+         cluster_->pass(1ms)) {
+      cluster_->settle();
+      replies = take<Reply>(founder().mail_of(worker_));
+      if (!replies.empty()) return replies.front();
+    }
+    throw std::runtime_error("no reply");
+  }
+
+  Ref seal(int home, std::uint64_t size = kKiB) {
+    say(wire::AskShare{++tag_, job_, 0, 1});
+    const auto numbers = await<wire::ShareNumbers>();
+    say(wire::Allocate{++tag_, 0, home != kFounder ? 1U : 0U}, Items<wire::Allocate>{size});
+    await<wire::Done>();
+    const Ref ref{{numbers.share, numbers.first},
+                  size,
+                  checksum_of(Buffer(size)),
+                  node(kFounder),
+                  node(home),
+                  RefKind::kOfJob};
+    say(wire::Seal{tag_}, Items<wire::Seal>{ref});
+    return ref;
+  }
+
+  // Gives the second holder that the put names.
+  int finish(const Ref& ref) {
+    EXPECT_FALSE(await<wire::Done>().items.front().failure);
+    say(wire::Replicate{wire::route_of(ref), ++tag_, copies_of(ref.id.owner)},
+        Items<wire::Replicate>{ref.id.number});
+    const Failure outcome = await<wire::Done>().items.front().failure;
+    EXPECT_FALSE(outcome);
+    return number_of(outcome.node);
+  }
+
+  std::set<int> holders_of(const Ref& ref) {
+    std::set<int> holders;
+    for (int number = 0; number < cluster_->size(); ++number) {
+      const Copy* copy =
+          cluster_->is_running(number) ? (*cluster_)[number].core().store().find(ref.id) : nullptr;
+      if (copy != nullptr && copy->primary) holders.insert(number);
+    }
+    return holders;
+  }
+
+  std::size_t sent(std::uint32_t kind) { return cluster_->sent[kind]; }
+
+  std::optional<Cluster> cluster_;
+  OwnerId worker_{};
+  JobId job_{};
+  wire::Tag tag_ = 0;
+};
+
+TEST_F(Forwarding, AScatterHearsOnlyFromItsHome) {
+  begin(5);
+  cluster_->pairs.clear();
+  const Ref ref = seal(kHome);
+  const int second = finish(ref);
+  EXPECT_EQ(holders_of(ref), (std::set{kHome, second}));
+  EXPECT_EQ(cluster_->pairs, (std::set<std::pair<int, int>>{{kFounder, kHome}, {kHome, second}}));
+  EXPECT_EQ(sent(wire::Commit::kKind) + sent(wire::Holdings::kKind), 0U);
+}
+
+TEST_F(Forwarding, APutOfThreeCopiesUsesThreeRacksAndNoCommit) {
+  begin(9, 3, 3);
+  for (const int home : {kFounder, kHome}) {
+    const Ref ref = seal(home);
+    finish(ref);
+    std::multiset<int> racks;
+    for (const int holder : holders_of(ref)) racks.insert(holder % 3);
+    EXPECT_EQ(racks, (std::multiset{0, 1, 2}));
+  }
+  EXPECT_EQ(sent(wire::Commit::kKind), 0U);
+}
+
+TEST_F(Forwarding, PartnersTakeTurnsByBytes) {
+  begin(5);
+  std::set<int> of_small;
+  std::set<int> of_large;
+  for (int i = 0; i < 8; ++i) of_small.insert(finish(seal(kHome)));
+  for (int i = 0; i < 8; ++i) of_large.insert(finish(seal(kHome, kMiB)));
+  EXPECT_EQ(of_small.size(), 1U);
+  EXPECT_EQ(of_large.size(), 4U);
+}
+
+TEST_F(Forwarding, ASilentPartnerCostsOnePutAFewRoundTripsAndLeavesNoSurplus) {
+  begin(5);
+  const int partner = finish(seal(kHome));
+  (*cluster_)[partner].is_paused = true;
+  const Time start = cluster_->now();
+  const Ref ref = seal(kHome);
+  EXPECT_NE(finish(ref), partner);
+  EXPECT_LE(cluster_->now() - start, Cluster::kBeat / 4);
+  const Time passed_over = cluster_->now();
+  EXPECT_NE(finish(seal(kHome)), partner);
+  EXPECT_EQ(cluster_->now(), passed_over);
+  (*cluster_)[partner].is_paused = false;
+  cluster_->pass(2 * kTimeout);
+  EXPECT_EQ(holders_of(ref).size(), 2U);
+}
+
+TEST_F(Forwarding, HedgesStayFewWhenEveryPartnerIsLate) {
+  begin(9);
+  constexpr std::size_t kPuts = 200;
+  Time held_until{};
+  cluster_->is_stalled = [&](int from, int to) {
+    return from == kHome && to != kFounder && cluster_->now() < held_until;
+  };
+  for (std::size_t i = 0; i < kPuts; ++i) {
+    held_until = cluster_->now() + (i % 10 == 9 ? 40ms : 0ms);
+    finish(seal(kHome));
+  }
+  EXPECT_LE(cluster_->offers, (2 * kPuts) + (kPuts / 8));
+}
+
+TEST_F(Forwarding, ACopyWhoseHomeDiesUnheardIsStillFreed) {
+  begin(5);
+  finish(seal(kHome));
+  const Ref ref = seal(kHome);
+  cluster_->is_stalled = [&](int from, int to) {
+    return from == kHome && to == kFounder && !holders_of(ref).empty();
+  };
+  cluster_->settle();
+  ASSERT_EQ(holders_of(ref).size(), 2U);
+  cluster_->kill(kHome);
+  say(wire::Cancel{tag_});
+  say(wire::Free{wire::route_of(ref), ++tag_}, Items<wire::Free>{ref.id.number});
+  EXPECT_TRUE(cluster_->pass_until(kTimeout, [&] { return holders_of(ref).empty(); }));
+}
+
+TEST_F(Forwarding, APartnerThatRestartsBeforeItsHomeIsHeardDoesNotCount) {
+  begin(5);
+  const int partner = finish(seal(kHome));
+  const Ref ref = seal(kHome);
+  cluster_->is_stalled = [&](int from, int to) {
+    return from == kHome && to == kFounder && !holders_of(ref).empty();
+  };
+  cluster_->settle();
+  ASSERT_EQ(holders_of(ref), (std::set{kHome, partner}));
+  cluster_->is_stalled = [](int from, int to) { return from == kHome && to == kFounder; };
+  cluster_->restart(partner);
+  cluster_->pass(kTimeout / 40);
+  cluster_->is_stalled = {};
+  finish(ref);
+  EXPECT_TRUE(cluster_->pass_until(kTimeout, [&] { return holders_of(ref).size() == 2; }));
+}
+
+TEST_F(Forwarding, AHomeThatDiesAfterItsAnswerFailsNoPut) {
+  begin(5);
+  const Ref ref = seal(kHome);
+  cluster_->settle();
+  cluster_->kill(kHome);
+  cluster_->pass(kTimeout / 20);
+  const Time start = cluster_->now();
+  finish(ref);
+  EXPECT_EQ(cluster_->now(), start);
+  EXPECT_TRUE(cluster_->pass_until(kTimeout, [&] { return holders_of(ref).size() == 2; }));
+}
+
+TEST_F(Forwarding, AListHasAnUnpublishedPutWhoseFounderAndHoldersAreLostInTurn) {
+  begin(5);
+  finish(seal(kHome));
+  cluster_->pass(kTimeout / 4);
+  founder().is_cut_from_catalog = true;
+  const Ref ref = seal(kHome);
+  finish(ref);
+  cluster_->kill(kFounder);
+  for (const int holder : holders_of(ref)) {
+    Store& store = (*cluster_)[holder].core().store();
+    store.drop(*store.find(ref.id), ErrorCode::kObjectCorrupt, Proof::kDamaged);
+  }
+  cluster_->pass(4 * kTimeout);
+  TestNode& lister = (*cluster_)[4];
+  lister.say(wire::ListRefs{99, job_});
+  EXPECT_EQ(cluster_->finish(4, 99), ErrorCode::kObjectLost);
+  ASSERT_EQ(lister.lost.size(), 1U);
+  EXPECT_EQ(lister.lost.front().id, ref.id);
+}
+
+TEST_F(Forwarding, AMemberThatHasAnsweredACloserConfirmsNoMoreUntilTheNextTerm) {
+  begin(3);
+  const Ref ref = seal(kHome);
+  finish(ref);
+  jobs::WitnessLog& log = (*cluster_)[kHome].core().tools().jobs->witness_log();
+  wire::WriteTerm term = *log.term_of(ref.id.owner);
+  const Buffer ask = encoded(wire::AskWitnessed{1},
+                             Items<wire::AskWitnessed>{{term.founder, term.term, node(kFounder)}});
+  log.on_ask(kSelf, first_in(ask).as<wire::AskWitnessed>().value());
+  EXPECT_FALSE(log.add(ObjectId{ref.id.owner, 7}));
+  ++term.term;
+  log.on_term(term);
+  EXPECT_TRUE(log.add(ObjectId{ref.id.owner, 7}));
+}
+
+}  // namespace
+}  // namespace plasmid::datasets
