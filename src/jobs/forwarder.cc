@@ -7,8 +7,9 @@ namespace plasmid::jobs {
 namespace {
 
 constexpr std::size_t kMostInBatch = 1024;
-// So many partners may refuse or be late. The steward then searches further, and may insist.
+// So many partners may fail or be late. The steward then searches further, and may wait for room.
 constexpr std::size_t kMostPassedOver = 4;
+constexpr std::size_t kMostDeclined = 64;
 
 }  // namespace
 
@@ -139,25 +140,28 @@ void Forwarder::settle(Batch& batch, const Attempt& attempt) {
     }
   }
   refusal ? partners_.on_refused(attempt.load, refusal) : partners_.on_stored(attempt.load);
-  if (has_any && !refusal) batch.holders.push_back(attempt.load.to);
+  if (refusal.cause == Cause::kCrowded && batch.declined < kMostDeclined) ++batch.declined;
+  if (has_any) batch.holders.push_back(attempt.load.to);
 }
 
 bool Forwarder::ask_another(Batch& batch) {
-  if (batch.asked.size() >= copies_of(batch.objects.front().ref.id.owner) + kMostPassedOver)
+  if (batch.asked.size() - batch.declined >=
+      copies_of(batch.objects.front().ref.id.owner) + kMostPassedOver)
     return false;
   std::vector<PeerId> counted = batch.holders;
   for (const Attempt& attempt : batch.attempts) {
     if (!attempt.is_hedged) counted.push_back(attempt.load.to);
   }
-  const std::optional<PeerId> to = partners_.choose(batch.asked, counted);
-  if (to) start(batch, *to);
-  return to.has_value();
+  const std::optional<Partners::Choice> choice = partners_.choose(batch.asked, counted);
+  if (choice) start(batch, *choice);
+  return choice.has_value();
 }
 
-void Forwarder::start(Batch& batch, PeerId to) {
+void Forwarder::start(Batch& batch, const Partners::Choice& choice) {
+  const PeerId to = choice.to;
   auto order = std::make_shared<PushOrder>(PushOrder{.items = {},
                                                      .on_done = {},
-                                                     .keep = wire::Keep::kIfRoomy,
+                                                     .keep = choice.keep,
                                                      .since = cluster_.context.now,
                                                      .occasion = {false, true, 0, true}});
   std::vector<std::uint32_t> objects;
@@ -176,9 +180,9 @@ void Forwarder::start(Batch& batch, PeerId to) {
     order->items.push_back({object.ref, to});
     bytes += object.ref.size;
   }
-  batch.asked.push_back(to);
+  batch.asked.push_back(choice);
   Attempt& attempt = batch.attempts.emplace_back(
-      Attempt{partners_.begin(to, bytes), std::move(order), std::move(objects)});
+      Attempt{partners_.begin(choice, bytes), std::move(order), std::move(objects)});
   attempt.order->on_done = [this, &batch, &attempt] {
     attempt.life = cluster_.peers.incarnation(attempt.load.to).value_or(0);
     enlist(changed_, batch);

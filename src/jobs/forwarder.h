@@ -68,7 +68,8 @@ class Forwarder final : public Chain {
     std::vector<Object> objects;
     std::uint64_t bytes = 0;
     std::list<Attempt> attempts;
-    std::vector<PeerId> asked;
+    std::vector<Partners::Choice> asked;
+    std::size_t declined = 0;  // Of those, as crowded.
     std::vector<PeerId> holders;
     std::list<Batch>::iterator place;
   };
@@ -77,7 +78,7 @@ class Forwarder final : public Chain {
   void advance(Batch& batch);
   void settle(Batch& batch, const Attempt& attempt);
   bool ask_another(Batch& batch);
-  void start(Batch& batch, PeerId to);
+  void start(Batch& batch, const Partners::Choice& choice);
   void cancel(Batch& batch, Attempt& attempt);
   void name(const Object& object, PeerId holder, std::uint64_t life) const;
   void finish(Object& object);

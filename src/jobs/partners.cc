@@ -43,35 +43,41 @@ bool Partners::is_in_new_rack(const wire::RosterEntry& member,
 
 // The one whose turn it is, or else the one with the least to do. Members beyond the partners are
 // asked only if no partner will do.
-std::optional<PeerId> Partners::choose(std::span<const PeerId> asked,
-                                       std::span<const PeerId> counted) {
+std::optional<Partners::Choice> Partners::choose(std::span<const Choice> asked,
+                                                 std::span<const PeerId> counted) {
   const Ring& ring = cluster_.roster.ring();
   const Time now = cluster_.context.now;
-  std::optional<std::tuple<bool, bool, std::uint64_t, std::size_t, PeerId>> best;
+  std::optional<std::tuple<bool, bool, bool, std::uint64_t, std::size_t, PeerId>> best;
   std::size_t seen = 0;
   ring.walk(cluster_.context.settings.self, turns_, [&](Ring::Place place) {
-    const bool is_good = best && !std::get<0>(*best);
+    const bool is_good = best && !std::get<0>(*best) && !std::get<1>(*best);
     if (++seen > kMostInLine || (is_good && seen > Ring::kPartners)) return true;
     const wire::RosterEntry& member = ring.members()[place];
     if (member.health != wire::Health::kUp || member.is_unheard != 0) return false;
     const PeerId node = cluster_.peers.id_of(member.address);
-    if (std::ranges::count(asked, node) > 0 || !is_in_new_rack(member, counted)) return false;
     const Partner& partner = partners_[node];
-    if (partner.full_until > now) return false;
+    const bool is_crowded = partner.crowded_until > now;
+    const auto was_asked = [&](const Choice& earlier) {
+      return earlier.to == node && (!is_crowded || earlier.keep == wire::Keep::kIfItFits);
+    };
+    if (partner.full_until > now || std::ranges::any_of(asked, was_asked) ||
+        std::ranges::count(counted, node) > 0 || !is_in_new_rack(member, counted)) {
+      return false;
+    }
     const bool is_slow = partner.slow_until > now || (was_slow(partner) && partner.open_bytes > 0);
     const bool has_turn = node == in_turn_ && bytes_in_turn_ < kBytesInTurn;
-    const std::tuple rank{is_slow, !has_turn, partner.open_bytes, seen, node};
+    const std::tuple rank{is_crowded, is_slow, !has_turn, partner.open_bytes, seen, node};
     if (!best || rank < *best) best = rank;
-    return has_turn && !is_slow;
+    return has_turn && !is_slow && !is_crowded;
   });
   if (!best) return std::nullopt;
-  const auto [is_slow, lacks_turn, open_bytes, place_in_line, node] = *best;
+  const auto [is_crowded, is_slow, lacks_turn, open_bytes, place_in_line, node] = *best;
   if (lacks_turn && counted.empty()) {
     in_turn_ = node;
     bytes_in_turn_ = 0;
     turns_ += place_in_line;
   }
-  return node;
+  return Choice{node, is_crowded ? wire::Keep::kIfItFits : wire::Keep::kIfRoomy};
 }
 
 bool Partners::was_slow(const Partner& partner) const {
@@ -90,9 +96,10 @@ Duration Partners::usual_pace() const {
   return *median;
 }
 
-Partners::Load Partners::begin(PeerId to, std::uint64_t bytes) {
+Partners::Load Partners::begin(const Choice& choice, std::uint64_t bytes) {
+  const PeerId to = choice.to;
   const Time now = cluster_.context.now;
-  Load load{to, bytes, partners_[to].open_bytes += bytes, now, now};
+  Load load{choice, bytes, partners_[to].open_bytes += bytes, now, now};
   load.late_at += std::max(kLeastPatience, kLateAfterPaces * paces_in(load) * usual_pace());
   if (to == in_turn_) bytes_in_turn_ += bytes;
   extra_bytes_ = std::max<std::int64_t>(0, extra_bytes_ - (cost_of(load) / kTrafficOverHedges));
@@ -110,9 +117,13 @@ void Partners::on_stored(const Load& load) {
 // A quota is one job's, and a lost source is no fault of the partner's.
 void Partners::on_refused(const Load& load, const Failure& why) {
   on_needless(load);
+  const Context& context = cluster_.context;
   const bool is_full = why.cause == Cause::kFull || why.cause == Cause::kCrowded;
-  if (is_full || why.code == ErrorCode::kNodeUnreachable)
-    partners_[load.to].full_until = cluster_.context.now + cluster_.context.length_of(1);
+  if (why.cause == Cause::kCrowded && load.keep == wire::Keep::kIfRoomy) {
+    partners_[load.to].crowded_until = context.now + context.length_of(kBriefly);
+  } else if (is_full || why.code == ErrorCode::kNodeUnreachable) {
+    partners_[load.to].full_until = context.now + context.length_of(1);
+  }
 }
 
 void Partners::on_overtaken(const Load& load) {

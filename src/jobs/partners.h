@@ -16,9 +16,15 @@ class Partners {
  public:
   static constexpr std::uint64_t kBytesInTurn = kMiB;
 
-  // Copies that are on their way to one partner.
-  struct Load {
+  struct Choice {
     PeerId to;
+    wire::Keep keep;  // It insists only if all in line have lately been crowded.
+
+    bool operator==(const Choice&) const = default;
+  };
+
+  // Copies that are on their way to one partner.
+  struct Load : Choice {
     std::uint64_t bytes;
     std::uint64_t with_earlier;  // And all that were ahead of them.
     Time began;
@@ -28,8 +34,8 @@ class Partners {
   explicit Partners(Cluster& cluster) : cluster_(cluster) {}
 
   // None of `asked`, and in no rack of `counted` or of this node while another rack is up.
-  std::optional<PeerId> choose(std::span<const PeerId> asked, std::span<const PeerId> counted);
-  Load begin(PeerId to, std::uint64_t bytes);
+  std::optional<Choice> choose(std::span<const Choice> asked, std::span<const PeerId> counted);
+  Load begin(const Choice& choice, std::uint64_t bytes);
   // Each load ends in one of these ways.
   void on_stored(const Load& load);
   void on_refused(const Load& load, const Failure& why);
@@ -42,7 +48,8 @@ class Partners {
  private:
   struct Partner {
     std::uint64_t open_bytes = 0;
-    Duration pace{};                // Smoothed: the time for a round trip, or for kBytesInPace.
+    Duration pace{};  // Smoothed: the time for a round trip, or for kBytesInPace.
+    Time crowded_until = Time::min();
     Time full_until = Time::min();  // It has refused.
     Time slow_until = Time::min();  // It has been overtaken,
     int times_slow = 0;             // so often in a row.

@@ -24,7 +24,8 @@ bool may_go_elsewhere(const PushOrder& order) {
 PushQueues::Key PushQueues::key_of(const PushOrder& order, const Ref& ref) {
   if (order.keep == wire::Keep::kCache) return {};
   if (order.keep == wire::Keep::kScattered) return {order.keep, ref.id.owner, order.scatter};
-  if (order.occasion.is_chained) return {order.keep};  // They are refused rather than wait.
+  if (order.occasion.is_chained)
+    return {order.keep, {}, 0, {}, wire::size_class(order.keep, ref.size)};
   return {order.keep, ref.id.owner, 0, ref.home, wire::size_class(order.keep, ref.size)};
 }
 

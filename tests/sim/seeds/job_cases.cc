@@ -159,15 +159,22 @@ class JobCases : Script {
   }
 
   // One holder is slow, so no commit can have begun when the put's node dies.
+  // What a home has forwarded needs no commit, and goes only with its job.
   void put_dies_with_its_node() {
-    JobRecord& job = make_job(dice_.between(2, 3));
+    JobRecord& job = either_job();
     silence(spare_, timeout_ / 3);
     const std::vector<Client::NewObject> wanted{{size_, home_}, {size_, putter_}, {size_, spare_}};
-    worker_on(putter_).save(wanted, {.copies = job.copies, .job = &job}, [](Object&) {});
+    worker_on(putter_).save(wanted, {.copies = copies_, .job = &job}, [](Object&) {});
     run_.advance(dice_.up_to(timeout_ / 4));
     const bool has_returned = std::ranges::any_of(job.objects, &Object::is_saved);
     faults_.kill(putter_, dice_.among({tick_, timeout_, kForGood}));
     run_.advance(timeout_ + tick_);
+    if (job.id != kStandingJob) {
+      worker_on(reader_).jobs().list_refs(job);
+      run_.advance(2 * timeout_);
+      worker_on(reader_).jobs().end(job);
+      run_.advance(timeout_);
+    }
     if (!has_returned) require_none(job.objects, "a put that died has left");
   }
 
@@ -186,8 +193,8 @@ class JobCases : Script {
 
   // The cut may fall between the second copy and the home's commit.
   void home_is_cut_off_during_a_scatter() {
-    JobRecord& job = make_job(dice_.between(2, 3));
-    worker_on(putter_).save({{size_, home_}}, {.copies = job.copies, .job = &job}, [](Object&) {});
+    JobRecord& job = either_job();
+    worker_on(putter_).save({{size_, home_}}, {.copies = copies_, .job = &job}, [](Object&) {});
     run_.advance(dice_.up_to(40 * run_.scenario.latency));
     for (NodeId node = 0; node < machines_.size(); ++node) {
       if (node != home_) faults_.separate(node, home_, 3 * timeout_);
@@ -202,8 +209,8 @@ class JobCases : Script {
 
   // The directory believes a refusal at once, and replaces the home. The scatter must not fail.
   void home_refuses_during_a_scatter() {
-    JobRecord& job = make_job(dice_.between(2, 3));
-    worker_on(putter_).save({{size_, home_}}, {.copies = job.copies, .job = &job}, [](Object&) {});
+    JobRecord& job = either_job();
+    worker_on(putter_).save({{size_, home_}}, {.copies = copies_, .job = &job}, [](Object&) {});
     await_copy_elsewhere(job);
     run_.advance(dice_.up_to(20 * run_.scenario.latency));
     faults_.refuse(home_, dice_.up_to(timeout_ / 2));
@@ -213,7 +220,8 @@ class JobCases : Script {
 
   // The put goes on without a holder that only its node cannot reach. That one's copy is read.
   void passed_over_copy_is_read() {
-    JobRecord& job = make_job(2);
+    copies_ = 2;
+    JobRecord& job = either_job();
     worker_on(putter_).save({{size_, putter_}}, {.copies = 2, .job = &job}, [](Object&) {});
     const NodeId holder = await_copy_elsewhere(job);
     faults_.separate(holder, putter_, 3 * timeout_);
@@ -353,6 +361,11 @@ class JobCases : Script {
     return job;
   }
 
+  // The steward makes and commits the copies of the standing job, and homes forward another's.
+  JobRecord& either_job() {
+    return dice_.one_in(2) ? world_.catalog.jobs().front() : make_job(copies_);
+  }
+
   Objects put(JobRecord& job, std::size_t count) { return put(job, count, putter_, home_); }
 
   // Throws Abandoned if they are not saved.
@@ -430,20 +443,6 @@ class JobCases : Script {
     faults_.cut_any_way(std::move(outage), length);
   }
 
-  void require_copies(const Objects& objects, std::string_view complaint) {
-    for (const Object* object : objects) {
-      if (object->count_holders(std::mem_fn(&Presence::is_visible)) > 0) continue;
-      run_.violate("job case", "{} {}", complaint, short_name(object->ref.id));
-    }
-  }
-
-  void require_none(const Objects& objects, std::string_view complaint) {
-    for (const Object* object : objects) {
-      if (object->count_holders(std::mem_fn(&Presence::is_visible)) == 0) continue;
-      run_.violate("job case", "{} {}", complaint, short_name(object->ref.id));
-    }
-  }
-
   const std::vector<NodeId> roles_ = shuffled_nodes();
   const NodeId putter_ = roles_[0];  // The first steward.
   const NodeId home_ = roles_[1];
@@ -451,6 +450,7 @@ class JobCases : Script {
   const NodeId spare_ = roles_[3];
   Client& creator_ = worker_on(roles_[4]);
   std::uint64_t size_ = dice_.spread(1, run_.scenario.largest_object);
+  std::uint64_t copies_ = dice_.between(2, 3);
 };
 
 }  // namespace
@@ -473,7 +473,7 @@ void play_job_case(const Stage& stage) {
        CASE(new_life_asks_one_that_missed_the_end), CASE(writer_goes_with_unpublished_puts)});
   if (has_orphans)
     chosen = run.dice.among({CASE(drain_to_a_near_orphan), CASE(creators_machine_vanishes)});
-  else if (run.dice.one_in(5))
+  else if (run.dice.one_in(3))
     chosen = run.dice.among({CASE(recorders_leave_together), CASE(put_dies_with_its_node),
                              CASE(passed_on_put_dies_with_its_node), CASE(passed_over_copy_is_read),
                              CASE(job_is_made_across_a_partition),

@@ -1,5 +1,7 @@
 #include "sim/seeds/script.h"
 
+#include "sim/engine/describe.h"
+
 namespace plasmid::sim {
 
 void Script::await_answers() {
@@ -48,6 +50,20 @@ void Script::silence(NodeId node, Duration length) {
 
 void Script::fail(NodeId node, Duration length) {
   dice_.one_in(3) ? faults_.kill(node, length) : silence(node, length);
+}
+
+void Script::require_copies(const Objects& objects, std::string_view complaint) {
+  for (const Object* object : objects) {
+    if (object->count_holders(std::mem_fn(&Presence::is_visible)) > 0) continue;
+    run_.violate("job case", "{} {}", complaint, short_name(object->ref.id));
+  }
+}
+
+void Script::require_none(const Objects& objects, std::string_view complaint) {
+  for (const Object* object : objects) {
+    if (object->count_holders(std::mem_fn(&Presence::is_visible)) == 0) continue;
+    run_.violate("job case", "{} {}", complaint, short_name(object->ref.id));
+  }
 }
 
 }  // namespace plasmid::sim

@@ -37,6 +37,8 @@ class Script {
   void demand_room();
   void silence(NodeId node, Duration length);
   void fail(NodeId node, Duration length);
+  void require_copies(const Objects& objects, std::string_view complaint);
+  void require_none(const Objects& objects, std::string_view complaint);
 
   World& world_;
   Machines& machines_;

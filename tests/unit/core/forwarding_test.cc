@@ -64,7 +64,7 @@ class Forwarding : public testing::Test {
         Items<wire::Replicate>{ref.id.number});
     const Failure outcome = await<wire::Done>().items.front().failure;
     EXPECT_FALSE(outcome);
-    return number_of(outcome.node);
+    return outcome.node.port - node(0).port;
   }
 
   std::set<int> holders_of(const Ref& ref) {
