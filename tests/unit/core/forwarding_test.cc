@@ -112,7 +112,7 @@ TEST_F(Forwarding, PartnersTakeTurnsByBytes) {
   std::set<int> of_small;
   std::set<int> of_large;
   for (int i = 0; i < 8; ++i) of_small.insert(finish(seal(kHome)));
-  for (int i = 0; i < 8; ++i) of_large.insert(finish(seal(kHome, kMiB)));
+  for (int i = 0; i < 20; ++i) of_large.insert(finish(seal(kHome, 256 * kKiB)));
   EXPECT_EQ(of_small.size(), 1U);
   EXPECT_EQ(of_large.size(), 4U);
 }
