@@ -422,7 +422,8 @@ std::optional<wire::NumberRange> Steward::tick() {
 bool Steward::is_spent_after_round() {
   roll().recount_if_heap_is_back();
   must_pass_again_ = must_pass_again_ || !window_.is_all();  // For damage, or heap that is back.
-  const bool is_empty = !is_founder_ && roll_.is_complete() && directory_.objects() == 0;
+  const bool is_empty =
+      !is_founder_ && roll_.is_complete() && directory_.objects() == 0 && unrecorded_lost_ == 0;
   empty_rounds_ = is_empty ? empty_rounds_ + 1 : 0;
   return empty_rounds_ > kRoundsInOrphanTime;
 }

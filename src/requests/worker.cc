@@ -12,7 +12,6 @@
 #include "requests/owners/owner_request.h"
 #include "requests/put/adoption.h"
 #include "requests/put/drafts.h"
-#include "requests/put/forwarded_put.h"
 #include "requests/put/push_request.h"
 #include "requests/put/scatter.h"
 #include "requests/store_full.h"
@@ -290,18 +289,6 @@ void Worker::save_here(wire::Tag tag, std::span<const Pin> copies) {
     return pass_on(tag, copies, *tools_.transfer.roster().shares().find(copies.front()->id.owner));
   }
   wire::append(outbox(), wire::Done{tag}, make_primaries(copies));
-}
-
-bool Worker::save_and_forward(const wire::In<wire::Seal>& seal, std::span<const Pin> copies,
-                              wire::Tag scatter) {
-  std::vector<wire::Outcome> outcomes = make_primaries(copies);
-  std::vector<Ref> saved;
-  for (std::size_t i = 0; i < outcomes.size(); ++i) {
-    if (!outcomes[i].failure) saved.push_back(seal.items[i]);
-  }
-  if (!saved.empty()) return start<ForwardedPut>(seal.tag, saved, std::move(outcomes), scatter);
-  wire::append(outbox(), wire::Done{seal.tag}, outcomes);
-  return true;
 }
 
 std::vector<wire::Outcome> Worker::make_primaries(std::span<const Pin> copies) {

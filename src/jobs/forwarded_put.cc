@@ -1,10 +1,10 @@
 // A put whose objects are saved on this node, while they are on their way to its partners.
-#pragma once
-
 #include "jobs/jobs.h"
 #include "requests/put/scatter.h"
+#include "requests/worker_start.h"
 
 namespace plasmid {
+namespace {
 
 class ForwardedPut final : public Request {
  public:
@@ -34,5 +34,19 @@ class ForwardedPut final : public Request {
   wire::Tag scatter_;
   std::shared_ptr<jobs::Forwarder::Answer> answer_;
 };
+
+}  // namespace
+
+bool Worker::save_and_forward(const wire::In<wire::Seal>& seal, std::span<const Pin> copies,
+                              wire::Tag scatter) {
+  std::vector<wire::Outcome> outcomes = make_primaries(copies);
+  std::vector<Ref> saved;
+  for (std::size_t i = 0; i < outcomes.size(); ++i) {
+    if (!outcomes[i].failure) saved.push_back(seal.items[i]);
+  }
+  if (!saved.empty()) return start<ForwardedPut>(seal.tag, saved, std::move(outcomes), scatter);
+  wire::append(outbox(), wire::Done{seal.tag}, outcomes);
+  return true;
+}
 
 }  // namespace plasmid
