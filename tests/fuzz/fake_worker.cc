@@ -41,7 +41,7 @@ void FakeWorker::cancel_recent(std::size_t age) {
 
 void FakeWorker::say_forged(Bytes message) {
   wire::AllKinds::dispatch(message_in(message), [&](const auto& decoded) {
-    if constexpr (requires { decoded.tag; }) forged_tags_.insert(decoded.tag);
+    if constexpr (requires { wire::Tag{decoded.tag}; }) forged_tags_.insert(decoded.tag);
     closed_ = closed_ || decoded.kKind == wire::Close::kKind;
   });
   extend(outbox_, message);
