@@ -123,7 +123,9 @@ Gcm::Gcm(const Secret<32>& key, Engine engine) : engine_(engine) {
         "OpenSSL takes a key");
 }
 
-Gcm::~Gcm() { EVP_CIPHER_CTX_free(openssl_); }
+Gcm::~Gcm() {
+  if (openssl_ != nullptr) EVP_CIPHER_CTX_free(openssl_);
+}
 
 void Gcm::seal(std::uint64_t nonce, Bytes associated, Bytes plain, MutableBytes sealed) {
   check(sealed.size() == plain.size() + kTagBytes, "sealing adds a tag");

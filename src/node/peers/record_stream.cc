@@ -37,6 +37,11 @@ std::unique_ptr<std::byte[]>& made_thread_batch() {
   return thread_batch();
 }
 
+// Into the second cache. The cipher's own loads are too far apart to overlap their waits for memory.
+void prefetch(Bytes bytes) {
+  for (std::size_t at = 0; at < bytes.size(); at += 64) __builtin_prefetch(&bytes[at], 0, 2);
+}
+
 // Cuts a frame into the plaintexts of records.
 class Plaintexts {
  public:
@@ -53,6 +58,7 @@ class Plaintexts {
     if (part_.size() >= kLeastForOwnRecord || payload_.empty()) {
       const Bytes taken = part_.first(std::min(part_.size(), room.size()));
       skip(taken.size());
+      prefetch(taken);
       return taken;
     }
     std::size_t size = 0;
