@@ -52,7 +52,8 @@ file(GLOB catalog_sources CONFIGURE_DEPENDS src/catalog/*.cc)  # Without its ser
 target_sources(plasmid_core PRIVATE ${catalog_sources})
 plasmid_group_by_folder(plasmid_core)
 plasmid_layer(os LINKS plasmid::base Threads::Threads)
-plasmid_layer(secure LINKS plasmid::wire OpenSSL::Crypto ipsec_mb)
+plasmid_layer(secure LINKS plasmid::wire OpenSSL::Crypto)
+target_link_libraries(plasmid_secure PRIVATE fast_ciphers)
 plasmid_layer(node FOLDERS node datasets/node
                    LINKS plasmid::core plasmid::os plasmid::secure ${spdlog_library}
                          nlohmann_json::nlohmann_json)

@@ -5,6 +5,10 @@
 
 #include <limits>
 
+#ifdef PLASMID_HAS_LIB25519
+#include <lib25519.h>
+#endif
+
 namespace plasmid::secure {
 namespace {
 
@@ -43,6 +47,24 @@ std::array<Digest, kOutputs> hkdf(const Digest& chaining_key, Bytes input) {
     last = outputs[number - 1] = hmac(key, last, bytes_of(number));
   return outputs;
 }
+
+// X25519. share_secret() gives zeros for a public key of low order.
+#ifdef PLASMID_HAS_LIB25519
+void make_public_key(MutableBytes made, Bytes secret) {
+  lib25519_nG_montgomery25519(raw_room(made), raw(secret));
+}
+void share_secret(MutableBytes shared, Bytes secret, Bytes public_key) {
+  lib25519_nP_montgomery25519(raw_room(shared), raw(secret), raw(public_key));
+}
+#else
+void make_public_key(MutableBytes made, Bytes secret) {
+  crypto_scalarmult_curve25519_base(raw_room(made), raw(secret));
+}
+void share_secret(MutableBytes shared, Bytes secret, Bytes public_key) {
+  if (crypto_scalarmult_curve25519(raw_room(shared), raw(secret), raw(public_key)) != 0)
+    sodium_memzero(shared.data(), shared.size());
+}
+#endif
 
 Secret<32> first_half(Bytes bytes) {
   Secret<32> key;
@@ -97,18 +119,17 @@ bool Noise::mix_ephemeral(Bytes public_key) {
   mix_key(public_key);
   if (!ephemeral_ || !remote_) return true;
   Secret<32> shared{};
-  const bool is_sound = !exchanges_ || crypto_scalarmult_curve25519(
-                                           raw_room(shared), raw(*ephemeral_), raw(*remote_)) == 0;
+  if (exchanges_) share_secret(shared, *ephemeral_, *remote_);
   ephemeral_.reset();
   mix_key(shared);
-  return is_sound;
+  return !exchanges_ || sodium_is_zero(raw(shared), shared.size()) == 0;
 }
 
 bool Noise::write(const Secret<kKeyBytes>& ephemeral, Bytes payload, MutableBytes message) {
   ephemeral_ = ephemeral;
   const MutableBytes public_key = message.first(kKeyBytes);
   if (exchanges_) {
-    crypto_scalarmult_curve25519_base(raw_room(public_key), raw(ephemeral));
+    make_public_key(public_key, ephemeral);
   } else {
     copy_bytes(ephemeral, public_key);
   }

@@ -54,7 +54,7 @@ class Noise {
   static constexpr std::size_t kOverhead = kKeyBytes + kTagBytes;  // Of a handshake message.
 
   // Without `exchanges` there is no X25519, and so no forward secrecy: a public key is a mere
-  // nonce, and `ee` is zeros. That is a protocol of another name, and saves 0.15 ms where only the
+  // nonce, and `ee` is zeros. That is a protocol of another name, and saves CPU time where only the
   // proof of `psk` is wanted.
   Noise(Bytes prologue, Bytes psk, bool exchanges);
 

@@ -37,7 +37,8 @@ std::unique_ptr<std::byte[]>& made_thread_batch() {
   return thread_batch();
 }
 
-// Into the second cache. The cipher's own loads are too far apart to overlap their waits for memory.
+// Into the second cache. The cipher's own loads are too far apart to overlap their waits for
+// memory.
 void prefetch(Bytes bytes) {
   for (std::size_t at = 0; at < bytes.size(); at += 64) __builtin_prefetch(&bytes[at], 0, 2);
 }

@@ -1,5 +1,5 @@
 #!/bin/bash
-# Unpacks Debian 13's libipsec-mb-dev into the given directory. Debian 12's needs AVX-512 for VAES.
+# Unpacks Debian 13's ipsec-mb and lib25519 into the given directory. See cmake/Ciphers.cmake.
 # apt checks the signatures, needs no root for this, and installs nothing.
 set -euo pipefail
 target=$(realpath --canonicalize-missing "${1:?usage: $0 DIRECTORY}")
@@ -20,6 +20,6 @@ apt=(
   -o Acquire::Languages=none -o Acquire::Retries=3 -o "APT::Sandbox::User=$(id -un)"
 )
 "${apt[@]}" update --error-on=any
-"${apt[@]}" download libipsec-mb-dev
-dpkg --extract libipsec-mb-dev_*.deb unpacked
+"${apt[@]}" download libipsec-mb-dev lib25519-dev
+for package in *.deb; do dpkg --extract "$package" unpacked; done
 mv unpacked "$target"
