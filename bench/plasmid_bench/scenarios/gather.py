@@ -224,7 +224,7 @@ def _stores(traffic: _Traffic, wanted: dict[int, np.ndarray], options: Namespace
 def _put(
     cluster: Cluster, workers: list[Worker], traffic: _Traffic, copies: int
 ) -> dict[int, Item]:
-    size, holder, _ = traffic.demand
+    size, holder = traffic.demand.size, traffic.demand.source
     shares = {workers[n]: np.flatnonzero(traffic.maker == n) for n in np.unique(traffic.maker)}
     for maker, own in shares.items():
         maker.tell("spread", size[own].tolist(), [cluster.names[n] for n in holder[own]], copies)
