@@ -10,7 +10,7 @@ from collections.abc import Mapping, Sequence
 from typing import Self
 
 from plasmid import launch
-from plasmid_bench import machine
+from plasmid_bench import etcd, machine
 from plasmid_bench.mailbox import FOR_PLASMID
 from plasmid_bench.network import CATALOG, Loopback, Network
 from plasmid_bench.racks import Racks
@@ -70,7 +70,7 @@ class Cluster:
     """Node i runs on host i with a store of stores[i] bytes, under the command prefixes[i] if any.
 
     `options` go to every node. Those in `relayed` listen on the port after their name's, which is
-    left for a relay. The catalog has a host of its own.
+    left for a relay. The catalog has a host of its own, unless `sites` take its place.
     All processes end with this process, even by `kill -9`.
     """
 
@@ -84,30 +84,35 @@ class Cluster:
         prefixes: Mapping[int, Sequence[str]] | None = None,
         relayed: Sequence[int] = (),
         catalog_options: Sequence[str] = (),
+        sites: etcd.Sites | None = None,
     ) -> None:
         require_room(memory_needed(stores, workers=len(stores)))
         progress(f"  starting {len(stores):,} nodes, {describe_size(sum(stores))} of stores")
         port = random.SystemRandom().choice(_PORTS)  # The last run's sockets may still be closing.
-        self.names = [f"{network.address(host)}:{port}" for host in range(len(stores))]
+        self._network, self._port = network, port
+        self.names = [self.name_of(host) for host in range(len(stores))]
         self._workers: list[Worker] = []
         self._starting: list[Worker] = []
         with contextlib.ExitStack() as cleanup:
             directory = cleanup.enter_context(launch.scratch_directory())
-            address = f"{network.address(CATALOG)}:{port}"
+            address = sites.addresses if sites else self.name_of(CATALOG)
             self.catalog, self.nodes = launch.plan(
                 directory, address, self.names, options, syncs=True
             )
             cleanup.callback(self._kill_all)
-            self._network, self._http = network, f"{network.address(CATALOG)}:{port + 2}"
-            self.catalog.command += [f"--exit-with={os.getpid()}", f"--http={self._http}"]
-            self.catalog.command += catalog_options
-            with network.inside(CATALOG):
-                self.catalog.begin()
-            own_store = any(option.partition("=")[0] == "--store" for option in options)
+            self._http = f"{network.address(CATALOG)}:{port + 2}"
+            self.catalog.command += [f"--exit-with={os.getpid()}", *catalog_options]
+            if sites:
+                shared = self.catalog.command[self.catalog.command.index(address) + 1 :]
+                sites.begin(directory, shared, cleanup)
+            else:
+                self.catalog.command.append(f"--http={self._http}")
+                with network.inside(CATALOG):
+                    self.catalog.begin()
+            last = self.nodes[-1]
+            self._common = last.command[last.command.index(last.socket) + 1 :]
             for host, node in enumerate(self.nodes):
-                node.command += [] if own_store else [f"--store={stores[host]}"]
-                if network.racks and network.racks.labelled:
-                    node.command.append(f"--rack=rack{network.racks.of(host)}")
+                node.command += self._own_options(host, stores[host])
                 if host in relayed:
                     listen = f"{network.address(host)}:{port + 1}"
                     node.command[node.command.index(node.name)] = listen
@@ -132,6 +137,23 @@ class Cluster:
         with self._cleanup:
             if isinstance(error, Exception):
                 self._report_dead_nodes()
+
+    def name_of(self, host: int) -> str:
+        """The name that a node on this host has, or would have."""
+        return f"{self._network.address(host)}:{self._port}"
+
+    def add_node(self, host: int, store: int) -> None:
+        """Starts a node on a further host, and does not wait for it."""
+        options = [*self._common, *self._own_options(host, store), f"--exit-with={os.getpid()}"]
+        self.nodes.append(launch.Node(self.nodes[0].log.parent, host, self.name_of(host), options))
+        with self._network.inside(host):
+            self.nodes[-1].start()
+
+    def _own_options(self, host: int, store: int) -> list[str]:
+        has_store = any(option.partition("=")[0] == "--store" for option in self._common)
+        racks = self._network.racks
+        rack = [f"--rack=rack{racks.of(host)}"] if racks and racks.labelled else []
+        return [*([] if has_store else [f"--store={store}"]), *rack]
 
     def catalog_metrics(self) -> dict[str, float]:
         """By their names without the prefix, each summed over its labels."""

@@ -123,7 +123,7 @@ def _cap(device: str, rate: float | None) -> list[str]:
     if not rate:
         return []
     bucket = f"rate {rate:.0f} burst {_burst(rate)} limit {_QUEUE_BYTES}"
-    return [f"qdisc add dev {device} root handle 1: tbf {bucket}"]
+    return [f"qdisc replace dev {device} root handle 1: tbf {bucket}"]
 
 
 def _cap_connections(device: str, rate: float, link_rate: float | None) -> list[str]:
@@ -245,6 +245,11 @@ class Network:
     def uplink_traffic(self) -> list[Traffic]:
         """What has left and entered each rack so far."""
         return self._counters(f"spine{rack}" for rack in range(self.racks.count))
+
+    def cap(self, host: int, rate: float) -> None:
+        """Changes the rate of the host's link, both ways."""
+        self._hosts[host].run("tc", _cap("eth0", rate))
+        self._switch.run("tc", _cap(f"port{host}", rate))
 
     def cap_packets(self, host: int, rate: int, queue_seconds: int) -> None:
         """Lets so many small packets a second pass each way on the host's link, after a queue."""

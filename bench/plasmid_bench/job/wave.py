@@ -45,9 +45,18 @@ class Wave:
     copies: int
     notice_seconds: float  # Zero: a rack falls silent.
     late_seconds: float  # When the second half of the arguments is read.
+    is_slow: bool = False  # Instead, one task node's link drops to a hundredth of its rate.
+    takes_catalog: bool = False  # The machine of the leading catalog goes too.
+
+    @property
+    def is_silent(self) -> bool:
+        """Whether a rack falls silent."""
+        return not self.notice_seconds and not self.is_slow
 
     def victims(self, profile: WaveProfile, random: np.random.Generator) -> list[int]:
         """The first is a task node, which gets the driver. Another is a producer."""
+        if self.is_slow:
+            return [int(random.choice(profile.tasks))]
         producer = int(random.choice(profile.producers))
         if not self.notice_seconds:
             return list(range(producer % profile.rack_count, profile.nodes, profile.rack_count))
@@ -68,6 +77,10 @@ class Driver:
         with self._store.create(self._data.index_bytes, job=job) as draft:
             self._data.index_noise.fill(draft.buffer, 0)
         return job, draft.ref
+
+    def close(self) -> None:
+        """Lets a draining node exit."""
+        self._store.close()
 
 
 class Producer:
