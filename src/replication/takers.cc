@@ -59,7 +59,7 @@ std::optional<PeerId> Takers::best(const Tried& tried, const Ref& ref, Need need
   std::optional<std::tuple<bool, bool, Time, std::uint64_t, PeerId>> found;
   std::size_t good = 0;
   const auto is_enough_after = [&](const wire::RosterEntry& entry) {
-    if (entry.health > wire::Health::kSuspect) return false;
+    if (entry.health >= wire::Health::kDraining) return false;
     const PeerId node = peers_.id_of(entry.address);
     if (node == kSelf || std::ranges::count(tried.counted, node) > 0 ||
         std::ranges::count(tried.refused, node) > 0) {

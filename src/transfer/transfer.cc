@@ -29,7 +29,7 @@ Transfer::Transfer(Context& context, const Memory& memory, Links& links)
       swarms_(context, peers_, detector_, receiver_, uploads_),
       fetcher_(context, peers_, roster_, detector_, questions_, store_, leases_, receiver_,
                swarms_),
-      pushes_(context, peers_, detector_, store_),
+      pushes_(context, peers_, detector_, lateness_, store_),
       monitors_(context, peers_, detector_, store_, fetcher_),
       bookings_(context, peers_, detector_, roster_.shares(), store_, memory.spill_file,
                 memory.admission),
@@ -105,6 +105,7 @@ void Transfer::on_owner_pong(PeerId link, const wire::OwnerPong& pong) {
 
 void Transfer::on_pong(PeerId link, std::optional<OwnerId> owner, Time asked) {
   detector_.on_pong(link, owner, asked);
+  if (!owner) lateness_.on_pong(peer_at(link), asked);
   questions_.on_pong(link, owner, asked);
   receiver_.on_pong(link, asked);
   sender_.on_pong(link, asked);
@@ -277,6 +278,7 @@ void Transfer::on_reset(PeerId link, Cause cause) {
 void Transfer::on_view_changed(PeerId peer) {
   leases_.on_view_changed(peer);
   detector_.on_view_changed(peer);
+  lateness_.on_view_changed(peer);
 }
 
 bool Transfer::is_in_use(PeerId link) const {
@@ -362,6 +364,7 @@ bool Transfer::flush() {
   fetcher_.flush();
   swarms_.flush();
   handovers_.flush();
+  for (const PeerId peer : lateness_.look()) pushes_.on_late(peer);
   pushes_.flush();
   questions_.flush();
   receiver_.flush();
@@ -376,7 +379,8 @@ bool Transfer::flush() {
 Time Transfer::deadline() const {
   return std::min({receiver_.deadline(), sender_.deadline(), leases_.deadline(),
                    fetcher_.deadline(), arrivals_.deadline(), pushes_.deadline(),
-                   handovers_.deadline(), peers_.deadline(), promotion_gate_.deadline()});
+                   handovers_.deadline(), peers_.deadline(), promotion_gate_.deadline(),
+                   lateness_.deadline()});
 }
 
 Transfer::Counts Transfer::counts() const {

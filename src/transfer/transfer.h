@@ -4,6 +4,7 @@
 
 #include <cstdint>
 
+#include "cluster/detector/lateness.h"
 #include "cluster/detector/roster.h"
 #include "replication/drain.h"
 #include "replication/handovers.h"
@@ -44,6 +45,7 @@ class Transfer {
   Roster& roster() { return roster_; }
   const Roster& roster() const { return roster_; }
   Detector& detector() { return detector_; }
+  Lateness& lateness() { return lateness_; }
   Dialbacks& dialbacks() { return dialbacks_; }
   Leases& leases() { return leases_; }
   Handovers& handovers() { return handovers_; }
@@ -117,6 +119,7 @@ class Transfer {
   Peers peers_;
   Roster roster_{context_, peers_};
   Detector detector_;
+  Lateness lateness_{context_, peers_, roster_, detector_};
   Dialbacks dialbacks_;
   Questions questions_;
   Budget budget_;

@@ -22,6 +22,8 @@ std::string_view explain_catalog(Cause cause) {
       return "this node's cluster was ended by `plasmid stop --all`";
     case Cause::kNotCatalog:
       return "that is a node which has not reached a catalog yet; give --join a catalog's address";
+    case Cause::kNotJoined:
+      return "it has not joined its cluster yet; check that the catalog in its --join runs";
     case Cause::kAlone:
       return "that node has no --join, so it is a cluster of one. Run `plasmid catalog --dir DIR "
              "--init` and `plasmid catalog --dir DIR --listen HOST:PORT`, and give every node "
@@ -36,6 +38,7 @@ std::string_view explain_catalog(Cause cause) {
 std::string_view explain(Cause cause) {
   switch (cause) {
     case Cause::kSilent:
+    case Cause::kLate:
       return "it did not answer within the timeout";
     case Cause::kRefused:
       return "it cannot be connected to; check that a node is running there";
@@ -85,8 +88,6 @@ std::string_view explain(Cause cause) {
       return "the node there has not been admitted by the catalog, or has lost its name to another";
     case Cause::kForeignObject:
       return "no member that this cluster remembers has made it; free it in its own cluster";
-    case Cause::kNotJoined:
-      return "it has not joined its cluster yet; check that the catalog in its --join runs";
     case Cause::kUnlisted:
       return "try again, or `plasmid remove` the nodes that will not return";
     default:

@@ -8,8 +8,9 @@
 
 namespace plasmid::wire {
 
-// A member's state in the view, from the best holder to the worst.
-enum class Health : std::uint8_t { kUp, kSuspect, kDraining, kAbsent };
+// A member's state in the view, from the best holder to the worst. A suspect is *silent* unless
+// overload, there or here, may be the reason.
+enum class Health : std::uint8_t { kUp, kSuspect, kSilent, kDraining, kAbsent };
 
 struct RosterEntry {
   Address address{};

@@ -120,7 +120,8 @@ class _Run:
             for workers in (self._tasks, self._producers)
         )
         results = answers([*producers, *tasks])
-        scatters, (gathers, gets) = results[: len(producers)], zip(*results[len(producers) :])
+        scatters = results[: len(producers)]
+        gathers, gets = zip(*results[len(producers) :], strict=True)
         saved = [each for part in ask_all(producers, "saved", np.inf) for each in part]
         of_victims = self._see_off(struck, leader, calm)
         named = [(name, ref) for _, name, ref in saved]

@@ -91,7 +91,7 @@ class Producer:
     def run(
         self, start: float, job: "plasmid.Job", names: Sequence[str], heirs: Mapping[str, str]
     ) -> Calls:
-        """Once a newcomer is listed, it gets every other argument of the node in whose place it is."""
+        """Once a newcomer is listed, it gets every other argument of the node that it replaces."""
         sleep_until(start)
         calls = Calls()
         for call, buffers in self._batches:

@@ -178,6 +178,7 @@ std::vector<Result<Ref>> NewObjects::wait_until_saved(Deadline& deadline) {
     results[i] = fail(saving_.describe(failure, refs_[i].id));
     failed.push_back(refs_[i].id);
     lacked_booking_ = lacked_booking_ || failure.cause == Cause::kNotBooked;
+    if (failure.cause == Cause::kLate) passed_over_.insert(refs_[i].home);
     if (failure.too_large != 0) too_large_[refs_[i].home] = failure.too_large * kGranule;
   }
   abandon(session_, failed);

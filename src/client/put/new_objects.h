@@ -89,6 +89,7 @@ class NewObjects {
   }
   // Whether a home has refused one for want of a booking.
   bool lacked_booking() const { return lacked_booking_; }
+  bool has_passed_over(const Address& home) const { return passed_over_.contains(home); }
 
  private:
   enum class Step : std::uint8_t { kNew, kDrafted, kSealed, kSettled };
@@ -101,6 +102,7 @@ class NewObjects {
   Saving saving_;
   Step step_ = Step::kNew;
   Map<Address, std::uint64_t> too_large_;
+  Set<Address> passed_over_;
   bool lacked_booking_ = false;
 };
 

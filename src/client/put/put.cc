@@ -11,6 +11,7 @@
 #include "client/client_state.h"
 #include "client/keys.h"
 #include "client/put/home_share.h"
+#include "client/put/homes.h"
 #include "client/put/new_objects.h"
 #include "client/put/object_writer.h"
 #include "client/put/scatter_order.h"
@@ -77,6 +78,21 @@ class BatchWriter {
 
   // False to pause.
   bool save_all() {
+    do {
+      if (!save_backlog()) return false;
+    } while (take_detours());
+    return must_start_again_ || make_further_copies();
+  }
+
+  bool take_detours() {
+    if (stopped_ || replicator_) return false;
+    const auto moved = homes_.move_passed_over(results_, sources_, session_.address());
+    if (!moved.empty()) backlog_ = ScatterOrder(homes_.all(), moved);
+    return !moved.empty();
+  }
+
+  // False to pause.
+  bool save_backlog() {
     while (ahead_ || !backlog_.empty()) {
       if (!prepare_without_blocking()) return false;
       while (!ahead_ && !turn_to_a_ready_home()) settle_any();
@@ -89,7 +105,7 @@ class BatchWriter {
       if (must_pause_for(sealed_.front().objects->call())) return false;
       settle(sealed_.begin());
     }
-    return must_start_again_ || make_further_copies();
+    return true;
   }
 
   // False to pause.
@@ -115,9 +131,9 @@ class BatchWriter {
     if (!std::exchange(must_start_again_, false)) return false;
     replicator_.reset();
     abandon_saved(session_, results_);
-    backlog_ = ScatterOrder(homes_);
+    backlog_ = ScatterOrder(homes_.all());
     kept_here_ = 0;
-    full_homes_.clear();
+    homes_.forget_the_full();
     stopped_.reset();
     send_scatter();
     return true;
@@ -148,7 +164,7 @@ class BatchWriter {
                           .job = saving_.job};
     std::vector<wire::HomeShare> shares;
     backlog_.for_each_run([&](const Address& home, std::span<const std::size_t> indexes) {
-      if (!failed_homes_.contains(home))
+      if (!homes_.has_failed(home))
         shares.push_back(
             share_of(session_, home, sources_, indexes, batch_sizes_.largest(), scatter));
     });
@@ -177,7 +193,7 @@ class BatchWriter {
       if (!ahead_ && turn_to_a_ready_home()) ahead_ = next_batch();
       if (ahead_ && ahead_->indexes.empty()) return true;
       if (ahead_ && (sealed_.empty() || !must_wait(*ahead_))) {
-        if (stopped_ || failures_ > ahead_->known_failures) return true;
+        if (stopped_ || homes_.failures() > ahead_->known_failures) return true;
         ask_for_room(*ahead_);
         return !must_pause_for(ahead_->objects->call());
       }
@@ -190,7 +206,7 @@ class BatchWriter {
   }
 
   Batch next_batch() {
-    Batch batch{kept_here_, failures_};
+    Batch batch{kept_here_, homes_.failures()};
     std::vector<Ref> refs;
     refs.reserve(likely_batch_size_);
     batch.indexes.reserve(likely_batch_size_);
@@ -229,10 +245,7 @@ class BatchWriter {
   // Fails an object at once if an earlier batch has already waited for the same failure.
   Result<> check_hopeless(const Address& home, std::uint64_t bytes) {
     if (stopped_) return fail(*stopped_);
-    if (const Error* error = find_in(failed_homes_, home)) return fail(*error);
-    if (const auto* full = find_in(full_homes_, home); full != nullptr && bytes >= full->first) {
-      return fail(full->second);
-    }
+    if (auto known = homes_.objection(home, bytes)) return fail(*std::move(known));
     const std::uint64_t needed = bytes + kept_here_ - std::min(kept_here_, session_.spill_bytes());
     if (needed > capacity_) return fail(never_fits(needed, session_.node(), capacity_));
     if (home == session_.address()) kept_here_ += bytes;
@@ -242,14 +255,14 @@ class BatchWriter {
   // False if a home was given up on meanwhile: the batch must then be made again without it.
   bool save(Batch& batch) {
     while (!sealed_.empty() && must_wait(batch)) settle_any();
-    if (failures_ > batch.known_failures) return false;
+    if (homes_.failures() > batch.known_failures) return false;
     if (auto written = write(batch); !written) {
       stopped_ = written.error();
       for (const std::size_t index : batch.indexes) results_[index] = fail(*stopped_);
       return true;
     }
     settle_the_finished();
-    if (failures_ > batch.known_failures) return false;
+    if (homes_.failures() > batch.known_failures) return false;
     batch.objects->seal(unclaimed_);
     sealed_bytes_ += batch.bytes;
     for (const std::size_t index : batch.indexes)
@@ -274,7 +287,7 @@ class BatchWriter {
     if (!offsets) return fail(offsets.error());
     if (const Failure& failure = offsets->front().failure) {
       if (failure.cause == Cause::kNotBooked) return fail(on_not_booked(not_sent(failure)));
-      give_up_on(failure.node, not_sent(failure));
+      homes_.give_up_on(failure.node, not_sent(failure), failure.cause == Cause::kLate);
       return {};
     }
     look_ahead_of(batch);
@@ -293,20 +306,6 @@ class BatchWriter {
     if (!next.indexes.empty() && sealed_bytes_ + batch.bytes + next.bytes <= reserve_) {
       ask_for_room(next);
     }
-  }
-
-  void give_up_on(const Address& home, const Error& error) {
-    failed_homes_.try_emplace(home, error);
-    ++failures_;
-  }
-
-  // A batch that is already made must not wait for the same room again, so this counts as a
-  // failure.
-  void note_full(const Address& home, std::uint64_t too_large, const Error& error) {
-    std::uint64_t& least = full_homes_.try_emplace(home, UINT64_MAX, error).first->second.first;
-    if (too_large >= least) return;
-    least = too_large;
-    ++failures_;
   }
 
   // False if there was none.
@@ -333,17 +332,18 @@ class BatchWriter {
     std::vector<Result<Ref>> saved = batch.objects->wait_until_saved(deadline_);
     for (std::size_t i = 0; i < saved.size(); ++i) {
       const std::size_t index = batch.indexes[i];
+      const Address& home = homes_[index];
       if (!saved[i] && saved[i].error().code == ErrorCode::kNodeUnreachable) {
-        give_up_on(homes_[index], saved[i].error());
+        homes_.give_up_on(home, saved[i].error(), batch.objects->has_passed_over(home));
       }
       if (!saved[i] && saved[i].error().code == ErrorCode::kStoreFull) {
         if (batch.objects->lacked_booking()) saved[i] = fail(on_not_booked(saved[i].error()));
-        const Address& home = homes_[index];
-        note_full(home, std::min(sources_.footprint(index), batch.objects->too_large_for(home)),
-                  saved[i].error());
+        homes_.note_full(home,
+                         std::min(sources_.footprint(index), batch.objects->too_large_for(home)),
+                         saved[i].error());
       }
       results_[index] = std::move(saved[i]);
-      staged_[homes_[index]] -= sources_.footprint(index);
+      staged_[home] -= sources_.footprint(index);
     }
     sealed_bytes_ -= batch.bytes;
     settled_bytes_ += batch.bytes;
@@ -353,7 +353,7 @@ class BatchWriter {
 
   Session& session_;
   Sources sources_;
-  std::span<const Address> homes_;
+  Homes homes_;
   Call watch_;
   Saving saving_;
   Deadline deadline_;
@@ -375,10 +375,6 @@ class BatchWriter {
   std::size_t sealed_objects_ = 0;
 
   std::optional<Error> stopped_;
-  Map<Address, Error> failed_homes_;
-  std::size_t failures_ = 0;  // A home may fail more than once.
-  // For each full node, the smallest size that it has refused, or has no room for.
-  Map<Address, std::pair<std::uint64_t, Error>> full_homes_;
   std::vector<Result<Ref>> results_;
   std::optional<Replicator> replicator_;
   const std::int64_t began_at_ns_ = os::wall_clock_ns();

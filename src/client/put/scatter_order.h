@@ -36,10 +36,13 @@ class ScatterOrder {
  public:
   explicit ScatterOrder(std::span<const Address> homes)
       : homes_(homes), order_(group_by_home(homes)) {
-    for (std::size_t place = 0; place < order_.size(); ++place) {
-      if (runs_.empty() || home_at(place) != home_at(place - 1)) runs_.push_back({place, place});
-      ++runs_.back().end;
-    }
+    find_runs();
+  }
+  // For only these buffers. REQUIRES: they are sorted.
+  ScatterOrder(std::span<const Address> homes, std::span<const std::size_t> indexes)
+      : homes_(homes), order_(group_by_home(homes)) {
+    std::erase_if(order_, [&](std::size_t at) { return !std::ranges::binary_search(indexes, at); });
+    find_runs();
   }
 
   bool empty() const { return runs_.empty(); }
@@ -81,6 +84,12 @@ class ScatterOrder {
     std::size_t end;
   };
 
+  void find_runs() {
+    for (std::size_t place = 0; place < order_.size(); ++place) {
+      if (runs_.empty() || home_at(place) != home_at(place - 1)) runs_.push_back({place, place});
+      ++runs_.back().end;
+    }
+  }
   const Address& home_at(std::size_t place) const { return homes_[order_[place]]; }
 
   std::span<const Address> homes_;

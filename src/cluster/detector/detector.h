@@ -109,8 +109,15 @@ class Detector {
   bool has_timed_out(PeerId node, Time since) const;
   // The view has the node down or gone, and it has not answered since.
   bool is_absent(PeerId node) const;
+  // When its latest answer of any kind came.
+  Time answered_at(PeerId node) const {
+    const Node* known = find_node(node);
+    return known == nullptr ? Time::min() : known->answered_at;
+  }
+  // Its kernel does not answer either.
+  bool has_bad_path(PeerId node) const;
   // The same, and not only gone: it has then been silent for over half a timeout.
-  bool is_down(PeerId node) const { return is_absent(node) && !find_node(node)->is_gone; }
+  bool is_down(PeerId node) const;
   // It is gone, and a fresh dial has had no answer. Its next life may only be cut off for a moment,
   // so this suits only a wait whose early end costs no more than needless work.
   bool has_left(PeerId node) const {
@@ -288,7 +295,6 @@ class Detector {
   void count_failed_dial(Record& record) const;
   void look_at_path(Node& node);
   void keep_alive(Record& record, bool is_wanted);
-  bool has_bad_path(PeerId node) const;
   bool discount_tick(Record& record) const;
   bool put_off_probe(Record& record) const;
   void probe_longest_presumed();

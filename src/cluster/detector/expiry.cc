@@ -58,7 +58,13 @@ bool Detector::is_hopeless(const Node& node, Time since) const {
 
 bool Detector::is_absent(PeerId node) const {
   const Node* known = find_node(node);
-  return known != nullptr && known->absent_since != kNever;
+  if (known != nullptr) return known->absent_since != kNever;
+  return node != kSelf && roster_.is_absent(peers_.address(node));
+}
+
+bool Detector::is_down(PeerId node) const {
+  const Node* known = find_node(node);
+  return known != nullptr && known->absent_since != kNever && !known->is_gone;
 }
 
 void Detector::look_at_view(Node& node) {

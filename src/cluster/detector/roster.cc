@@ -9,11 +9,13 @@ using membership::State;
 
 namespace {
 
-wire::RosterEntry entry_for(const Member& member) {
+wire::RosterEntry entry_for(const Member& member, const membership::Membership& own) {
   using wire::Health;
+  const bool is_excused = own.is_overloaded() || own.is_congested(member.record.address);
+  const Health suspect = is_excused ? Health::kSuspect : Health::kSilent;
   const Health health = member.is_absent()                   ? Health::kAbsent
                         : member.state() == State::kDraining ? Health::kDraining
-                        : member.state() == State::kSuspect  ? Health::kSuspect
+                        : member.state() == State::kSuspect  ? suspect
                                                              : Health::kUp;
   return {member.record.address, member.record.rack, health, !member.is_heard_of()};
 }
@@ -104,7 +106,7 @@ bool Roster::refresh() {
   for (const Member& member : membership_.members()) {
     if (member.state() == State::kGone) ++gone_;
     if (member.state() == State::kGone) continue;
-    entries.push_back(entry_for(member));
+    entries.push_back(entry_for(member, membership_));
     (member.state() < State::kDraining ? nodes : closed).push_back(member.record.address);
   }
   nodes.insert(nodes.end(), closed.begin(), closed.end());

@@ -74,15 +74,24 @@ void Holders::follow_ring(HolderIndex index, bool has_new_partner) {
   if (holder.relied_on) check(index);
 }
 
-// Only a holder's own answer says whether it has come back with its copies.
+// Only a holder's own answer says whether it has come back with its copies. A suspect may only be
+// cut from its observers, so it has a tick to answer.
 void Holders::set_health(HolderIndex index, wire::Health health) {
   Holder& holder = holders_[index];
-  const bool was_absent = holder.is_absent();
-  holder.health = health;
-  if (holder.is_absent() == was_absent) return;
-  if (was_absent) return holder.relied_on ? check(index) : on_heard(index);
+  const wire::Health before = std::exchange(holder.health, health);
+  if (before == health) return;
+  const bool was_suspect = is_suspicion(before) && holder.down;
   const News earlier = holder.news;
-  take_for_dead(index);
+  if (holder.is_absent()) {
+    take_for_dead(index);
+    holder.refused = holder.refused && !was_suspect;
+    if (was_suspect) add_news(holder, News::kDown);  // What only it holds now counts as lost.
+  } else if (was_suspect || before == wire::Health::kAbsent) {
+    holder.relied_on ? check(index) : on_heard(index);
+  } else if (health == wire::Health::kSilent && holder.guarded) {
+    expect_prompt_answer(index);
+    if (holder.late) expected_.insert(index);
+  }
   if (!holder.relied_on) holder.news = earlier;  // No primary has been lost.
 }
 
@@ -226,9 +235,15 @@ void Holders::expect_prompt_answer(HolderIndex index) {
   expected_.insert(index);
 }
 
+// A suspect's second copies are replaced, and calls give it as long as a node that refuses a dial.
 void Holders::tick() {
   for (const HolderIndex index : std::exchange(expected_, {})) {
-    if (!is_down(index)) holders_[index].late = has_news_ = true;
+    Holder& holder = holders_[index];
+    if (holder.down) continue;
+    holder.late = has_news_ = true;
+    if (holder.health != wire::Health::kSilent || !holder.guarded) continue;
+    holder.refused = true;
+    take_for_dead(index);
   }
 }
 

@@ -115,9 +115,7 @@ class Holders {
     return is_down(index) && holders_[index].disputed_for > kBeatsToGiveUp;
   }
   bool is_overdue(HolderIndex index) const { return holders_[index].probe_age > 0; }
-  bool is_suspect(HolderIndex index) const {
-    return holders_[index].health == wire::Health::kSuspect;
-  }
+  bool is_suspect(HolderIndex index) const { return is_suspicion(holders_[index].health); }
   bool is_late(HolderIndex index) const { return holders_[index].late; }
   // One beat of silence may be only a probe that was sent just before it.
   bool is_silent(HolderIndex index) const { return holders_[index].probe_age > 1; }
@@ -141,7 +139,7 @@ class Holders {
   bool any_down() const { return down_count_ > 0; }
   // Some node is taken for dead that has not yet been away for a timeout.
   bool any_may_return() const;
-  // The same, of the nodes that are taken for dead only because they refused a dial.
+  // The same, of the nodes that are taken for dead only for a refused dial or a suspicion.
   bool any_refused_lately() const;
   // Whether it is such a node, counting the silence before its refusal as time away.
   bool may_be_back_soon(HolderIndex index) const {
@@ -202,7 +200,7 @@ class Holders {
     bool relied_on = false;
     bool guarded = false;
     bool down = false;
-    bool refused = false;  // It is down by a probe, which may have ended early.
+    bool refused = false;  // It is down by a probe or a suspicion, and may be back soon.
     bool wanted = false;   // To be probed at the next beat.
     bool probing = false;  // The node has yet to answer.
     bool probed = false;   // In this beat.
@@ -219,6 +217,10 @@ class Holders {
     Beat disputed_for = 0;   // It is down, and up in the view.
     Beat silent_before = 0;  // It was taken for dead.
   };
+
+  static bool is_suspicion(wire::Health health) {
+    return health == wire::Health::kSuspect || health == wire::Health::kSilent;
+  }
 
   using Misgivings = std::tuple<wire::Health, bool, std::uint32_t, Ticks>;
   Misgivings misgivings_about(HolderIndex index) const {

@@ -28,7 +28,8 @@ class LackCounts {
     if (record.is_being_put) return Lack::kNone;
     const auto is_in_reach = [this](const Location& at) {
       return at.role() != Role::kAbsent && !at.is_unreadable() &&
-             (!holders_.is_down(at.holder()) || holders_.is_beyond_cut(at.holder()));
+             (!holders_.is_down(at.holder()) || holders_.is_beyond_cut(at.holder()) ||
+              holders_.is_suspect(at.holder()));
     };
     if (record.is_saved()) return Lack::kNone;
     return std::ranges::any_of(record.locations, is_in_reach) ? Lack::kSomeCopies

@@ -49,6 +49,10 @@ std::optional<Planner::Plan> Planner::plan_urgent() {
 Planner::Plan Planner::plan_another_primary() {
   if (const std::optional<Plan> plan = plan_as_booked()) return *plan;
   if (const std::optional<Plan> plan = plan_in_new_rack()) return *plan;
+  if (task_.has_passed_over && holders_.have_racks()) {  // Better late than in the same rack.
+    insist();
+    if (const std::optional<Plan> plan = plan_in_new_rack()) return *plan;
+  }
   const Location* existing = copies_.best([this](const Location& at) { return may_promote(at); });
   // A shunned node is short of room or is draining, so a last copy there is in the most danger.
   if (existing == nullptr && !copies_.have_primary()) {
@@ -149,16 +153,21 @@ std::optional<Planner::Plan> Planner::plan_in_new_rack() {
   return awaits_racks ? std::optional<Plan>(AwaitRacks{}) : std::nullopt;
 }
 
+void Planner::insist() {
+  task_.insists = true;
+  task_.has_passed_over = false;
+  task_.look_for_room(holders_.beats());
+  task_.refused_by.clear();
+  task_.last_refusal = {};  // To decline is not to be full.
+}
+
 // Filling the first node in line to the brim would fail its readers, so that is the last resort.
 Planner::Plan Planner::plan_copy_from(HolderIndex from) {
   const auto acceptable = [this](HolderIndex holder) { return may_ask(holder); };
   std::optional<HolderIndex> to = holders_.choose(from, acceptable);
   const std::size_t enough = to && holders_.is_shunned(*to) ? kFewNodes : kMostDeclined;
   if (!task_.insists && (!to || task_.declined >= enough)) {
-    task_.insists = true;
-    task_.look_for_room(holders_.beats());
-    task_.refused_by.clear();
-    task_.last_refusal = {};  // To decline is not to be full.
+    insist();
     if (const std::optional<Plan> plan = plan_in_new_rack()) return *plan;
     to = holders_.choose(from, acceptable);
   }
@@ -231,8 +240,9 @@ void Planner::on_no_fit(const Location& location, bool room_may_come) {
 
 bool Planner::on_refusal(Location& location, const Failure& failure) {
   const HolderIndex holder = location.holder();
-  holders_.shun(holder);
   task_.refused_by.push_back(holder);
+  if (failure.cause == Cause::kLate) return task_.has_passed_over = true;
+  holders_.shun(holder);
   // A draining node was never a candidate, so any other's reason is the one to tell.
   if (failure.cause != Cause::kDraining || !task_.last_refusal) task_.last_refusal = failure;
   const bool blames_itself = failure.node == holders_.address(holder);

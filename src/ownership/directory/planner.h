@@ -47,6 +47,7 @@ class Planner {
   bool learn_racks_of_primaries();
   std::optional<Plan> plan_as_booked();
   std::optional<Plan> plan_in_new_rack();
+  void insist();
   Plan plan_copy_from(HolderIndex from);
   bool may_ask(HolderIndex holder) const;
   bool may_promote(const Location& location) const;

@@ -17,9 +17,10 @@ struct RepairTask {
   Holders::Beat looked_at = 0;  // When it began to insist, or last waited for room in vain.
   bool is_swept = false;
   bool is_parked = false;
-  bool insists = false;        // No node had room to spare, so any node with room will do.
-  bool lacks_primary = false;  // No primary was live at its last step.
-  bool is_overtaken = false;   // The destination of the placement has since begun to drain.
+  bool insists = false;          // No node had room to spare, so any node with room will do.
+  bool lacks_primary = false;    // No primary was live at its last step.
+  bool has_passed_over = false;  // A node was late, and has not been waited for.
+  bool is_overtaken = false;     // The destination of the placement has since begun to drain.
   // Refusals by kind. Nodes that are dead or draining say nothing about the others.
   std::uint8_t declined = 0;  // By nodes in line, before it insisted or since `looked_at`.
   std::uint8_t full = 0;
@@ -31,7 +32,7 @@ struct RepairTask {
   }
   auto history() const {
     return std::tie(refused_by, last_refusal.code, last_refusal.cause, last_refusal.node, insists,
-                    declined, full, unfetched, lacks_primary, looked_at);
+                    declined, full, unfetched, lacks_primary, has_passed_over, looked_at);
   }
   bool has_history() const { return insists || !refused_by.empty(); }
   bool was_refused_by(HolderIndex holder) const {

@@ -77,7 +77,8 @@ std::span<const Ring::Place> Ring::partners_of(const Address& node) const {
 
 std::vector<Address> Ring::line(const Address& node, std::uint64_t turn, std::size_t count) const {
   std::vector<Address> line;
-  for (const wire::Health health : {wire::Health::kUp, wire::Health::kSuspect}) {
+  for (const wire::Health health :
+       {wire::Health::kUp, wire::Health::kSuspect, wire::Health::kSilent}) {
     walk(node, turn, [&](Place place) {
       if (line.size() == count) return true;
       if (members_[place].health == health) line.push_back(members_[place].address);

@@ -110,6 +110,7 @@ void CallBooking::tell_of_long_wait() {
 void CallBooking::ask(PeerId peer, Part& part) {
   const Context& context = all_.context_;
   part.state = Part::State::kAsked;
+  if (!has_begun_ && !part.watch) part.watch.emplace(all_.transfer_.lateness(), peer);
   const bool is_patient = part.room || whole_.copies > 1;
   part.answer_due =
       context.now + std::min(context.length_of(1), kLongestWaitForAnswer) * (is_patient ? 4 : 1);
@@ -120,7 +121,7 @@ void CallBooking::ask(PeerId peer, Part& part) {
   // Staging is over before further copies are made, so it can use their room.
   book.staged_bytes -= std::min(book.staged_bytes, peer == kSelf ? part.copy_bytes : UINT64_MAX);
   send(peer, book);
-  all_.flush_at_ = std::min(all_.flush_at_, part.answer_due);
+  all_.flush_at_ = context.now;
 }
 
 // This node hears at once, since the first batch takes its room as soon as the call has begun.
@@ -151,7 +152,7 @@ CallBooking::Plan CallBooking::plan_copies() const {
     const Ring& ring = all_.transfer_.roster().ring();
     for (const Address& node : ring.line(peers.address(home), whole_.call, kMostFurtherNodes)) {
       const auto known = parts_.find(peers.id_of(node));
-      static constexpr Part kUnknown;
+      static const Part kUnknown;
       const Part& there = known != parts_.end() ? known->second : kUnknown;
       if (!there.takes_copies) continue;
       CopyTaker& taker = takers[peers.id_of(node)];
@@ -201,6 +202,7 @@ void CallBooking::on_answer(PeerId peer, const wire::In<wire::Booked>& booked) {
   const bool is_first = !std::exchange(part.room, std::min(booked.room, Copy::kSizeMask));
   if (booked.answer == kGranted || booked.answer == kWaiting) {
     part.state = booked.answer == kGranted ? Part::State::kGranted : Part::State::kWaiting;
+    if (booked.answer == kGranted) part.watch.reset();
     has_news_ = true;
     part.is_crowded = booked.is_crowded != 0;
     is_crowded_ = is_crowded_ || (is_first && part.copy_bytes > 0 && part.is_crowded);
@@ -228,15 +230,17 @@ void CallBooking::on_reset(PeerId peer) {
 }
 
 Time CallBooking::flush() {
-  const auto answers_due = [this] {
+  const Lateness& lateness = all_.transfer_.lateness();
+  const auto answers_due = [&] {
     Time due = Time::min();
-    for (const Part& part : parts_ | std::views::values) {
-      if (part.state == Part::State::kAsked) due = std::max(due, part.answer_due);
+    for (const auto& [peer, part] : parts_) {
+      if (part.state == Part::State::kAsked && part.answer_due > due && !lateness.is_silent(peer))
+        due = part.answer_due;
     }
     return due;
   };
-  const auto is_waiting = [](const auto& entry) {
-    return entry.second.state == Part::State::kWaiting;
+  const auto is_waiting = [&](const auto& entry) {
+    return entry.second.state == Part::State::kWaiting && !lateness.is_silent(entry.first);
   };
   if (!is_refused_) {
     const Time now = all_.context_.now;
@@ -244,9 +248,11 @@ Time CallBooking::flush() {
         (std::exchange(is_crowded_, false) || std::ranges::any_of(parts_, is_waiting))) {
       if (Plan plan = plan_copies(); plan.fits) adopt(std::move(plan));
     }
-    if (const Time due = answers_due(); due > now) return due;
-    if (std::ranges::any_of(parts_, is_waiting)) return kNever;
+    const Time next_look = std::max(lateness.deadline(), now + Duration(1));
+    if (const Time due = answers_due(); due > now) return std::min(due, next_look);
+    if (std::ranges::any_of(parts_, is_waiting)) return next_look;
   }
+  for (Part& part : parts_ | std::views::values) part.watch.reset();
   has_begun_ = true;
   if (whole_.copies > 1) all_.copying_.emplace(whole_.call, this);
   all_.waiting_.erase(whole_.call);

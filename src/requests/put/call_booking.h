@@ -56,7 +56,8 @@ class CallBooking {
     State state = State::kUnasked;
     std::uint32_t round = 0;
     Time answer_due{};
-    std::optional<std::uint64_t> room{};  // Once the node has answered.
+    std::optional<Lateness::Watch> watch{};  // While the call waits for it.
+    std::optional<std::uint64_t> room{};     // Once the node has answered.
     bool takes_copies = true;
     bool is_crowded = false;
   };

@@ -45,14 +45,16 @@ std::vector<wire::Outcome> PushRequest::next_outcomes(std::size_t most) {
 }
 
 void PushRequest::on_done() {
+  auto* scatter = order_->scatter != 0 ? worker_.find_request<Scatter>(order_->scatter) : nullptr;
   if (order_->keep == wire::Keep::kScattered) {
-    for (const PushOrder::Item& item : order_->items) {
-      if (!item.failure) worker_.open_puts().on_stored(item.ref.id);
+    for (PeerId last = kSelf; const PushOrder::Item& item : order_->items) {
+      if (item.failure) continue;
+      worker_.open_puts().on_stored(item.ref.id);
+      if (scatter != nullptr && std::exchange(last, item.to) != item.to)
+        scatter->on_stored_at(item.to);
     }
   }
-  if (order_->scatter != 0) {
-    if (auto* scatter = worker_.find_request<Scatter>(order_->scatter)) scatter->on_sent();
-  }
+  if (scatter != nullptr) scatter->on_sent();
   flush();
 }
 

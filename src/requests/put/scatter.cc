@@ -15,7 +15,9 @@ constexpr std::uint64_t kRoomOverSmallShare = 64;
 }  // namespace
 
 Scatter::Scatter(Worker& worker, wire::Tag tag, const wire::In<wire::Scatter>& scatter)
-    : Request(worker, tag), is_for_draft_(scatter.is_for_draft != 0) {
+    : Request(worker, tag),
+      is_for_draft_(scatter.is_for_draft != 0),
+      is_in_job_(scatter.job != JobId{}) {
   for (const wire::HomeShare& share : scatter.items) {
     if (share.home != context_.settings.self) watchlist_.add_node(share.home);
   }
@@ -28,6 +30,7 @@ void Scatter::start() {
 
 void Scatter::attempt(const wire::In<wire::Scatter>& scatter) {
   booking_.reset();
+  holding_.clear();
   is_answered_ = false;
   if (scatter.booking == wire::Scatter::Booking::kNever) return;
   WorkerTools& tools = worker_.tools();
@@ -56,6 +59,7 @@ void Scatter::attempt(const wire::In<wire::Scatter>& scatter) {
 
 void Scatter::tick() {
   if (booking_) has_lapsed() ? booking_->lapse() : booking_->tick();
+  if (is_in_job_ && has_lost_a_home()) on_lost();
   const std::size_t known = failed_.size();
   watchlist_.take_failed_nodes(failed_);
   for (const PeerId peer : std::span(failed_).subspan(known)) {
@@ -65,6 +69,17 @@ void Scatter::tick() {
   for_each_member(drafts_, [this](Drafts& drafts) {
     if (!failed_.empty() && drafts.waits_for_room()) refuse(drafts);
   });
+}
+
+// Its objects' further copies and their commit would wait for it, so the call begins again.
+bool Scatter::has_lost_a_home() {
+  if (is_sending() || worker_.backlog(wire::Replicate::kKind) == 0) return false;
+  Lateness& lateness = transfer_.lateness();
+  for (auto& [home, watch] : holding_) {
+    if (lateness.is_silent(home) && lateness.is_known(home)) return true;
+    if (!watch) watch.emplace(lateness, home);
+  }
+  return false;
 }
 
 // A stopped worker must not keep its booking until others fail. A draft keeps all its room.
@@ -126,7 +141,10 @@ void Scatter::flush() {
 }
 
 void Scatter::refuse(Drafts& drafts) {
-  drafts.refuse(transfer_.detector().blame(ErrorCode::kNodeUnreachable, failed_.back()));
+  Failure why = transfer_.detector().blame(ErrorCode::kNodeUnreachable, failed_.back());
+  if (is_in_job_ && why.is_silence() && transfer_.lateness().is_known(failed_.back()))
+    why.cause = Cause::kLate;
+  drafts.refuse(why);
   failed_.pop_back();
 }
 

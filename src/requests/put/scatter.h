@@ -34,6 +34,7 @@ class Scatter final : public Request,
   }
   // A staged batch has been sealed, and has been stored or has failed.
   void on_sending() { ++sending_; }
+  void on_stored_at(PeerId home) { holding_.try_emplace(home); }
   void on_sent();
   bool is_sending() const { return sending_ > 0; }
 
@@ -46,14 +47,17 @@ class Scatter final : public Request,
   void admit(Drafts& drafts);
   void refuse(Drafts& drafts);
   bool has_lapsed();
+  bool has_lost_a_home();
 
   Watchlist watchlist_{transfer_, context_.now};
   std::vector<PeerId> failed_;  // Failed destinations that the worker has yet to be told of.
+  std::map<PeerId, std::optional<Lateness::Watch>> holding_;  // Homes, in this attempt.
   List<Drafts> drafts_;
   wire::CallNumber number_ = 0;
   wire::Tenant tenant_{};
   std::optional<CallBooking> booking_;
   bool is_for_draft_ = false;
+  bool is_in_job_ = false;
   bool is_answered_ = false;  // In this attempt.
   std::optional<Error> deadlock_;
   std::size_t sending_ = 0;  // Batches.

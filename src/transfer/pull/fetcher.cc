@@ -85,6 +85,8 @@ void Fetcher::tell_followers(Fetch& fetch) {
 void Fetcher::start(Fetch& fetch) {
   fetch.ListHook<Starting>::unlink();
   if (!fetch.holder) return;
+  if (fetch.search() == nullptr && has_left(fetch, fetch.holder->node()))
+    return void(recover(fetch));
   tell_followers(fetch);
   if (fetch.download && fetch.holder->node() != kSelf) {
     fetch.download->take_from(fetch.holder->node());
@@ -150,6 +152,13 @@ bool Fetcher::is_healthy(PeerId peer) const {
          (!receiver_.is_stalled(peer) || detector_.presumes_alive(peer));
 }
 
+// The copies of a life that is gone have moved, and the steward knows where. Its address is asked
+// only if that does not help.
+bool Fetcher::has_left(const Fetch& fetch, PeerId peer) const {
+  return fetch.ref.is_of_job() && !wire::is_image(fetch.ref) && peer != fetch.pusher &&
+         detector_.is_absent(peer) && !detector_.is_down(peer);
+}
+
 // A holder that has not answered a subscription owes no piece, so the Receiver sees no stall. That
 // delay is worth acting on only if another holder is known.
 bool Fetcher::is_healthy_for(const Fetch& fetch, PeerId peer) const {
@@ -166,7 +175,8 @@ PeerId Fetcher::first_holder(const Ref& ref, PeerId home) {
   };
   if (!ref.has_second() || is_well(home)) return home;
   const PeerId second = searches_.second_holder_of(ref);
-  return is_well(second) ? second : home;
+  const bool is_better = second != kSelf && detector_.is_absent(home) && is_healthy(second);
+  return is_better || is_well(second) ? second : home;
 }
 
 // A search for each object of a shared swarm would flood the holder and the owner. So none starts

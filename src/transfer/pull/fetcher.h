@@ -154,6 +154,7 @@ class Fetcher {
     // Holders whose disks have stalled. They are asked again at `retry_at`.
     std::vector<PeerId> delayed;
     Time retry_at = kNever;
+    Time spares_leavers_until = Time::min();  // See has_left().
     std::uint32_t denials = 0;
     FruitlessTries resets;
     // The holder that referred the fetch to a relay, and to which it turns back at any trouble.
@@ -208,6 +209,7 @@ class Fetcher {
   void on_deserted(Fetch& fetch);
 
   bool is_healthy(PeerId peer) const;
+  bool has_left(const Fetch& fetch, PeerId peer) const;
   PeerId first_holder(const Ref& ref, PeerId home);
   bool is_healthy_for(const Fetch& fetch, PeerId peer) const;
   static bool is_fed_by_others(const Fetch& fetch);
@@ -244,6 +246,7 @@ class Fetcher {
   void review(Fetch& fetch);
   bool settle_on_holder(Fetch& fetch);
   void lift_old_bars(Fetch& fetch);
+  void ask_those_who_left(Fetch& fetch, const Search::Prospects& prospects);
   void judge(Fetch& fetch);
 
   const Context& context_;

@@ -39,11 +39,16 @@ Search* Fetcher::recover(Fetch& fetch) {
   fetch.poll.unlink();
   const PeerId second = searches_.second_holder_of(fetch.ref);
   for (const PeerId peer : {holder, peers_.id_of(fetch.ref.home), second, fetch.pusher}) {
-    ask(fetch, peer);
+    if (!has_left(fetch, peer)) {
+      ask(fetch, peer);
+    } else {
+      recovery.spares_leavers_until = context_.now + kAnswerWithin;
+    }
   }
   // It stays the holder until it denies that, or another is healthy.
   search.on_claim(holder, Time::min());
   if (holder == kSelf) fetch.holder.reset();
+  if (has_left(fetch, holder)) lose_holder(fetch);
   if (leases_.is_reporting_damage(fetch.ref.id)) {
     search.note_damage(denial_of(wire::Holds::kDamaged, context_.settings.self));
   }
@@ -271,7 +276,8 @@ bool Fetcher::settle_on_holder(Fetch& fetch) {
   if (fetch.holder) {
     const bool is_coming = fetch.download && fetch.download->is_in_flight() &&
                            !receiver_.is_stalled(fetch.holder->node()) &&
-                           !detector_.is_unreachable(fetch.holder->node());
+                           !detector_.is_unreachable(fetch.holder->node()) &&
+                           !detector_.is_absent(fetch.holder->node());
     if (is_coming || !is_healthy_for(fetch, *claimant)) return false;
   }
   // The objects of one home have different second holders, so none could take over their swarm.
@@ -294,6 +300,21 @@ void Fetcher::lift_old_bars(Fetch& fetch) {
   }
 }
 
+// The next life at such an address may have the copy, and must have its time before any verdict.
+void Fetcher::ask_those_who_left(Fetch& fetch, const Search::Prospects& prospects) {
+  Time& until = fetch.recovery->spares_leavers_until;
+  if (until == Time::min()) return;
+  const auto is_due = [&](const Waiter& waiter) {
+    return fetch.search()->deadline(waiter.since_, prospects) <= context_.ticks;
+  };
+  if (until > context_.now && std::ranges::none_of(fetch.waiters, is_due))
+    return review_by(fetch, until);
+  until = Time::min();
+  for (const PeerId peer : {peers_.id_of(fetch.ref.home), second_holder_of(fetch.ref)}) {
+    if (!fetch.search()->has_candidate(peer)) ask(fetch, peer);
+  }
+}
+
 // Fails the waiters whose deadlines have come. The fetch goes on for those whose calls began later.
 void Fetcher::judge(Fetch& fetch) {
   const ObjectId& id = fetch.ref.id;
@@ -307,6 +328,7 @@ void Fetcher::judge(Fetch& fetch) {
   if (const Swarm* swarm = fetch.swarm()) {
     prospects = {swarm->last_block(), swarm->feeders()};
   }
+  ask_those_who_left(fetch, prospects);
   List<Waiter> expired;
   Time next = kNever;
   for_each_member(fetch.waiters, [&](Waiter& waiter) {

@@ -38,9 +38,9 @@ void Fetcher::start_together() {
 
 // Those of the starting objects whose holder is to give enough for a shared swarm.
 std::vector<Fetcher::Sharer> Fetcher::list_sharers() {
-  const auto may_share = [](const Fetch& fetch) {
+  const auto may_share = [this](const Fetch& fetch) {
     return fetch.download && !fetch.recovery && fetch.holder->node() != kSelf &&
-           fetch.ref.size < Swarm::kLeastForOwnSwarm;
+           !has_left(fetch, fetch.holder->node()) && fetch.ref.size < Swarm::kLeastForOwnSwarm;
   };
   auto fetches = starting_ | std::views::filter(may_share);
   auto runs =

@@ -14,11 +14,6 @@ constexpr std::uint64_t kMostOfferedBytes = 32 * kMiB;
 // What the queues to one destination share until it has said how many offers it can take.
 constexpr std::size_t kFirstWindow = 64;
 
-bool may_go_elsewhere(const PushOrder& order) {
-  if (order.keep == wire::Keep::kScattered) return order.items.front().ref.is_of_job();
-  return order.keep != wire::Keep::kCache;
-}
-
 }  // namespace
 
 PushQueues::Key PushQueues::key_of(const PushOrder& order, const Ref& ref) {
@@ -116,6 +111,7 @@ void PushQueues::enter(const std::shared_ptr<PushOrder>& order) {
     Queue& queue = scatter != nullptr ? **scatter : queue_for(item.to, key_of(*order, item.ref));
     queue.waiting.push_back({order, index});
     if (std::exchange(last, &queue) == &queue) continue;
+    if (order->may_pass_over()) watch_for_lateness(queue);
     enlist(changed_, queue);
     queues.emplace(item.to, queue.id);
   }
@@ -331,6 +327,7 @@ void PushQueues::settle(Entry& entry, const Failure& failure) {
   }
   item.staged = {};
   PushOrder& order = *entry.order;
+  if (failure && is_reason_to_pass_over(order, item)) item.failure.cause = Cause::kLate;
   if (order.keep == wire::Keep::kCache) destinations_.at(item.to)->last_push_ended = context_.now;
   if (order.monitored > 0) stop_monitoring(item.to, entry.serial(), 1);
   if (++order.settled < order.size() || order.cancelled) return;
@@ -383,7 +380,7 @@ std::vector<PeerId> PushQueues::tick() {
     if (Queue* pushes = find_queue(peer, wire::QueueId::kPushes)) tick_monitors(*pushes);
     const auto is_due = [&, id = peer](const PushOrder& order) {
       return detector_.has_timed_out(id, order.since) ||
-             (may_go_elsewhere(order) && detector_.has_left(id));
+             (order.may_go_elsewhere() && detector_.has_left(id));
     };
     if (!detector_.has_timed_out(peer, Time::min()) && !detector_.is_absent(peer)) continue;
     bool any = false;
@@ -412,6 +409,7 @@ void PushQueues::flush() {
   if (deadline() <= context_.now) enter_some();
   while (!changed_.empty()) {
     Queue& queue = changed_.front();
+    if (queue.may_pass_over && lateness_.is_late(queue.to.peer)) pass_over(queue);
     if (queue.has_cancelled) erase_void(queue);
     changed_.pop_front();
     if (!queue.ListHook<Starved>::is_linked()) offer_more(queue);

@@ -27,7 +27,7 @@
 #include <utility>
 #include <vector>
 
-#include "cluster/detector/detector.h"
+#include "cluster/detector/lateness.h"
 #include "store/store.h"
 #include "wire/backlog.h"
 #include "wire/peer_messages.h"
@@ -61,6 +61,9 @@ struct PushOrder {
     bool is_chained;        // and so for this.
   };
 
+  bool is_scatter_of_job() const;
+  bool may_go_elsewhere() const;
+  bool may_pass_over() const;
   std::size_t size() const { return intake ? intake->refs.items().size() : items.size(); }
 
   std::vector<Item> items;
@@ -83,8 +86,9 @@ struct PushOrder {
 
 class PushQueues {
  public:
-  PushQueues(const Context& context, Peers& peers, Detector& detector, const Store& store)
-      : context_(context), peers_(peers), detector_(detector), store_(store) {}
+  PushQueues(const Context& context, Peers& peers, Detector& detector, Lateness& lateness,
+             const Store& store)
+      : context_(context), peers_(peers), detector_(detector), lateness_(lateness), store_(store) {}
 
   // REQUIRES: at least one item.
   void start(const std::shared_ptr<PushOrder>& order);
@@ -106,6 +110,8 @@ class PushQueues {
   void on_failed(PeerId peer, const wire::Failed& failed);
   void on_monitor_failed(PeerId peer, const wire::MonitorFailed& failed);
   void on_needs_disk(PeerId peer, const wire::NeedsDisk& needs);
+  // What has another node to go to then fails with Cause::kLate.
+  void on_late(PeerId peer);
   // The connection that has just ended kept up with all that was sent on it.
   void on_progress(PeerId peer);
   // It got large packets through, so the path is slow or lossy at worst.
@@ -178,6 +184,7 @@ class PushQueues {
     std::optional<std::size_t> window;  // Once the destination has said how many it can take.
     bool has_cancelled = false;         // They are erased at the next flush, all in one pass.
     FruitlessTries restarts;            // Only those that cut off one of its own objects.
+    bool may_pass_over = false;         // Some of its entries have another node to go to.
     bool is_bystander = false;          // Since the last of those, one has cut off only others.
     std::set<std::uint64_t> monitored;  // By the destination, until they are settled. As serials.
     bool wants_monitors = false;        // One has failed since the last flush.
@@ -191,6 +198,7 @@ class PushQueues {
 
     PeerId peer;
     Detector::Watch watch;
+    std::optional<Lateness::Watch> lateness;  // Once it has had a queue that may pass it over.
     std::map<wire::QueueId, Queue> queues;
     std::map<Key, Queue*> by_key;
     std::size_t offered = 0;       // In all its queues.
@@ -226,6 +234,11 @@ class PushQueues {
   void erase_if_empty(Queue& queue);
   std::uint32_t age_ms(const PushOrder& order) const;
 
+  // In passing_over.cc.
+  void watch_for_lateness(Queue& queue);
+  bool is_reason_to_pass_over(const PushOrder& order, const PushOrder::Item& item) const;
+  void pass_over(Queue& queue);
+
   // In push_monitoring.cc.
   static Entries::iterator first_from(Queue& queue, std::uint64_t serial);
   static Entry* find_waiting(Queue& queue, std::uint64_t serial);
@@ -239,6 +252,7 @@ class PushQueues {
   const Context& context_;
   Peers& peers_;
   Detector& detector_;
+  Lateness& lateness_;
   const Store& store_;
   std::uint64_t abandoned_bytes_ = 0;
   StableMap<PeerId, Destination> destinations_;

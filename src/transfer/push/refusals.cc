@@ -143,7 +143,10 @@ Failure Arrivals::why_no_room(const Arrival& arrival, const Copy* copy) const {
     return failure_here(ErrorCode::kStoreFull, Cause::kCrowded);
   }
   const bool takes_room = copy == nullptr || copy->host().is_cache();
-  const bool is_crowded = takes_room && room < bytes + admission_.readers_share();
+  const bool is_crowded = takes_room && (room < bytes + admission_.readers_share() ||
+                                         (offer.keep == wire::Keep::kIfRoomy &&
+                                          room < bytes + (store_.capacity() / 2) &&
+                                          relief_.is_small_beside_partners_of(offer.ref.home)));
   if (offer.keep == wire::Keep::kIfItFits || !is_crowded) return {};
   return failure_here(ErrorCode::kStoreFull, Cause::kCrowded);
 }

@@ -8,6 +8,15 @@
 
 namespace plasmid {
 
+bool Relief::is_small_beside_partners_of(const Address& source) const {
+  const Ring& ring = roster_.ring();
+  return std::ranges::any_of(ring.partners_of(source), [&](Ring::Place at) {
+    const membership::Member* member = roster_.view().find(ring.members()[at].address);
+    return member != nullptr && member->state() == membership::State::kUp &&
+           member->room() > store_.capacity();
+  });
+}
+
 void Relief::tick() {
   constexpr std::size_t kMostLookedAt = 16'384;
   if (context_.now < until_) return;

@@ -23,6 +23,8 @@ class Relief {
         leases_(leases) {}
 
   void tick();
+  // Whether another partner of that node has more room free than this whole store has.
+  bool is_small_beside_partners_of(const Address& source) const;
   // Its owner will first ask this node to keep it after all.
   bool is_giving_up(const ObjectId& id) const {
     return context_.now < until_ && asked_.contains(id);

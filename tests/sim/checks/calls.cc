@@ -208,6 +208,8 @@ void Calls::on_outcomes(const Call& call, std::span<const wire::Outcome> outcome
       if (!verdicts_.lacks_members(call, failure))
         primaries_.judge_replication(call, item.object, failure);
       spread_.judge(item.object);
+    } else if (failure.cause == Cause::kLate) {
+      judge_passing_over(call, item);
     } else if (failure.cause == Cause::kDraining && !must_be_passed_on(call, item)) {
       primaries_.judge_refusal(call, failure);
     } else if (failure.cause == Cause::kOverQuota) {
@@ -225,6 +227,17 @@ void Calls::on_outcomes(const Call& call, std::span<const wire::Outcome> outcome
     if (call.kind == Call::Kind::kFree) item.object.freed = std::min(item.object.freed, run_.now());
     if (call.kind == Call::Kind::kPush) push_order_.on_stored(call, item);
   }
+}
+
+// News of a return may take a timeout.
+void Calls::judge_passing_over(const Call& call, const Call::Item& item) {
+  const Time since = call.scatter_start - run_.scenario.timeout;
+  const bool has_cause = primaries_.was_draining(item.reader, since) ||
+                         outages_.last_broken({call.node, item.reader}, run_.now()) >= since ||
+                         outages_.was_hindered(item.reader, since, run_.now()) ||
+                         outages_.was_hindered(call.node, since, run_.now());
+  if (item.object.owner.job != nullptr && has_cause) return;
+  run_.violate("6a named home", "{} passed over n{}, without cause", call.name, item.reader);
 }
 
 void Calls::on_throttle_ended(const Call& call, OwnerId worker, bool is_rejected) {

@@ -41,6 +41,7 @@ class Calls {
   void on_put(Call& call, const Ref& ref);
   void on_get(Call& call, std::span<const Ref> refs);
   void on_outcomes(const Call& call, std::span<const wire::Outcome> outcomes);
+  void judge_passing_over(const Call& call, const Call::Item& item);
   void on_throttle_ended(const Call& call, OwnerId worker, bool is_rejected);
   bool is_backlogged(OwnerId worker) const;
   void watch_deadlines();

@@ -125,14 +125,18 @@ Client::Pending Client::expect_saved(const std::vector<Object*>& objects, std::u
   const auto on_outcomes = [=, this](Outcomes outcomes) {
     std::vector<Object*> saved;
     std::vector<Object*> failed;
+    std::vector<NewObject> passed_over;
     for (std::size_t i = 0; i < objects.size(); ++i) {
       const Failure& failure = outcomes[i].failure;
+      if (failure.cause == Cause::kLate && node_at(objects[i]->ref.home) != node_)
+        passed_over.push_back({objects[i]->ref.size, node_});
       (failure ? failed : saved).push_back(objects[i]);
       // A ref from a listing may lack this hint.
       if (objects[i]->ref.is_of_job() && !failure && failure.node != Address{} && i % 2 == 0)
         objects[i]->ref.set_second(failure.node);
     }
     abandon(failed);
+    if (!passed_over.empty()) save(passed_over, {copies, objects[0]->owner.job}, on_saved);
     for (Object* object : saved) {
       if (copies == 1 || object->owner.job == nullptr) object->note_saved(run_.now());
       if (copies == 1) on_saved(*object);

@@ -201,9 +201,8 @@ class JobCases : Script {
     }
     run_.advance(2 * timeout_);
     for (const Object* object : job.objects) {
-      if (object->is_saved && !object->presences.at(home_).is_visible())
-        run_.violate("job case", "a scatter passed over the home of {}",
-                     short_name(object->ref.id));
+      if (object->is_saved && !object->presences.at(node_at(object->ref.home)).is_visible())
+        run_.violate("job case", "the home of {} lacks it", short_name(object->ref.id));
     }
   }
 
@@ -215,7 +214,7 @@ class JobCases : Script {
     run_.advance(dice_.up_to(20 * run_.scenario.latency));
     faults_.refuse(home_, dice_.up_to(timeout_ / 2));
     run_.advance(2 * timeout_);
-    if (!job.objects[0]->is_saved) run_.violate("job case", "a short refusal failed a scatter");
+    if (!job.objects.back()->is_saved) run_.violate("job case", "a short refusal failed a scatter");
   }
 
   // The put goes on without a holder that only its node cannot reach. That one's copy is read.

@@ -16,6 +16,8 @@ class Standing : public Repair {
   }
   void cache_on(int reader) { hear(encoded(wire::Report{from(reader), 1}, {{2, Change::kHeld}})); }
 
+  void pass_a_tick() { directory_.on_time(now_ += tick_length(kTimeout)); }
+
   std::vector<Address> locations_of(std::uint64_t number) {
     hear(encoded(wire::Locate{from(0), 1}, {number}));
     return holders_in(take<wire::Located>(outbox_).at(0).items);
@@ -104,6 +106,43 @@ TEST_F(Standing, AHolderThatTheViewHasDownIsReplacedAndIsProbedOnlyWhenItIsBack)
   view_has(3, wire::Health::kUp);
   view_has(2, wire::Health::kUp);
   EXPECT_THAT(take_probes(), ElementsAre(node(2)));
+}
+
+TEST_F(Standing, ARepairBeginsOnceASuspectHasMissedAProbeUnlessOverloadExcusesIt) {
+  view_has(2, wire::Health::kSuspect);
+  pass_a_tick();
+  view_has(2, wire::Health::kSilent);
+  EXPECT_THAT(take<wire::Place>(outbox_), IsEmpty());
+  pass_a_tick();
+  placement_on(3);
+}
+
+TEST_F(Standing, ASuspectThatAnswersKeepsItsPlace) {
+  view_has(2, wire::Health::kSilent);
+  take_probes();
+  answer_probe(node(2), true);
+  pass_a_tick();
+  EXPECT_THAT(take<wire::Place>(outbox_), IsEmpty());
+}
+
+TEST_F(Standing, WhatOnlySuspectsHoldIsLostOnlyOnceTheyAreDown) {
+  for (const int holder : {1, 2}) view_has(holder, wire::Health::kSilent);
+  pass_a_tick();
+  EXPECT_EQ(directory_.lacking().short_of_copies, 1);
+  for (const int holder : {1, 2}) view_has(holder, wire::Health::kAbsent);
+  EXPECT_EQ(directory_.lacking().lost, 1);
+}
+
+TEST_F(Standing, APutWaitsForALateNodeIfThereIsNoOther) {
+  hear(encoded(wire::Free{from(0), 3}, {1}));
+  roster_ = lined_up({node(0), node(7), node(8)});
+  hear(encoded(wire::Roster{}, roster_));
+  put_on(0);
+  hear(encoded(wire::Replicate{from(0), 10, 2}, {2}));
+  for (const int late : {7, 8})
+    answer(placement_on(late), {ErrorCode::kNodeUnreachable, Cause::kLate, node(late)});
+  EXPECT_THAT(take<wire::Replicated>(outbox_), IsEmpty());
+  EXPECT_EQ(take<wire::Place>(outbox_).at(0).keep, Keep::kIfItFits);
 }
 
 TEST_F(Standing, APutThatNeedsANodeWhichIsDownWaitsForJustOneProbe) {

@@ -1,0 +1,61 @@
+# A write passes over a late node, and repairs begin at suspect
+
+2027-01-10. Stands. [How failures are handled](../docs/failures.md#passing-over) has the rules.
+
+## The problem
+[Reads](reading-through-a-wave.md) had stopped waiting for verdicts, but writes had not. The `wave` benchmark hid that, since it saved everything before its clock.
+An independent tester (a model) found it with producers that kept writing: a silent rack stopped every other machine's writes for 7 to 10 s, and their scatters then raised.
+Repairs began after 7 s, so a second rack that went 5 s after the first took 2.8% of the objects. A get whose two named holders had left took 252 ms.
+
+`plasmid bench wave --writes` now shows this. Unless a table says otherwise, it ran with `--scale 0.1 --nodes 30 --workers 2 --encrypt --pace 0.5`, on four cores of a busy machine.
+
+| At d7385501, three seeds | Calm wait, s | Wait in the wave, s | Failed calls on survivors |
+|---|--:|--:|--:|
+| A rack falls silent | 4.8, 5.0, 5.1 | 24.7, 19.7, 19.2 | 63, 50, 36 |
+| A tenth get notice | 5.0, 5.2, 4.8 | 7.2, 6.7, 6.8 | 64, 47, 61 |
+| One link drops to a hundredth (one seed) | 5.8 | 56.7 | 12 |
+
+## The options
+### How a home is passed over
+| Option | What it needs | |
+|---|---|---|
+| The node offers its staged copy to another home, under the same id | The record's home changes. The first home may still store the object, count itself the home, and refuse to give way, as homes do | Not built |
+| **The worker frees those objects, and puts the buffers again under new numbers** | Nothing in records, roles or commits. A late copy is a freed object, which was already handled | Built |
+
+The worker still has the buffers, and a failed put was already freed. The price is a second hash and copy of the buffers that were on their way, and one free.
+The buffers go to the call's other nodes, which have just answered. The caller's own node is the last resort, since a producer's link is the job's busiest.
+A name that the view has never had is not passed over: it is more likely a mistake.
+
+### When a node is late
+| Option | Why not |
+|---|---|
+| The detector's *suspect* | It comes after 1 to 1.5 s, and a put may meet two silent nodes in turn. With a short `T` it comes after 100 ms, which a busy machine often exceeds |
+| The time that the offer has taken, against other homes' | A home that many producers have chosen, or that waits for room, is slow to store and yet must be kept |
+| **An unanswered ping, against other peers' pongs** | Chosen. A node answers pings however long its queues are |
+
+The floor is 0.8 s, and half of that if the peer's kernel is silent too. A lower floor would move arguments off nodes that are only waiting for a core.
+The patience follows the *second* longest recent pong, so that one slow link does not make a node patient with all. It also follows the node's own late timers.
+
+### When repairs begin
+At *down*, a suspect has had 10 ticks to refute. Now an owner probes a suspect that has one of its replicated objects, and takes it for dead if that probe is unanswered for a tick.
+That is the state that a refused dial already gave, in which calls still wait for their verdicts. A suspicion counts for nothing while either node is overloaded.
+
+A share whose founder went with the rack still waits until that node is down. Its heir repairs nothing until its census is complete, and the census waits for the silent members.
+
+### Holders that have left
+The fetch granted to a home that the view had as gone, and would not turn while that grant was "on its way". Now it grants nothing there, and asks the steward at once.
+The address is still asked before any verdict, and after 150 ms in any case, since its next life may have the copy.
+
+## What each step gained
+| Added to the calm wait, s (failed calls) | A rack falls silent | A tenth get notice |
+|---|--:|--:|
+| Before | 14.1 to 19.9 (36 to 63) | 1.5 to 2.2 (47 to 64) |
+| Late homes, partners and bookings are passed over, and repairs begin at suspect | 9.1 (5) | 0.6 (0) |
+| A call also begins again if a home falls silent before its second copies are made | 0.6, 1.1 (0) | |
+
+No argument landed elsewhere than on a surviving node that its scatter had named.
+
+## Wrong guesses
+- **That the view's suspicion was enough to repair.** Among three nodes one observer can hold three rings, so a cut between two others made a node suspect for 5 ms. An owner then left it out of `locations` (seed 987). Hence the owner's own probe.
+- **That a late partner is like one that refuses.** After four refusals the owner lets copies share a rack. A rack that is cut off for a second would then have kept both copies of its puts.
+- **That passing over the first offer would do.** The homes that went just after they had stored an object still held up its second copy for a timeout.

@@ -1,0 +1,126 @@
+#include "cluster/detector/lateness.h"
+
+#include <algorithm>
+
+namespace plasmid {
+namespace {
+
+using Seconds = std::chrono::duration<double>;
+
+// A busy machine can keep a process waiting for a good part of this, but hardly its kernel, which
+// therefore has only half.
+constexpr Duration kLeastPatience = std::chrono::milliseconds(800);
+constexpr int kLooksInPatience = 8;
+constexpr int kTimesUsual = 4;
+constexpr std::size_t kMostPingsInLook = 64;
+
+}  // namespace
+
+Lateness::Watch::Watch(Lateness& lateness, PeerId peer) : lateness_(lateness), peer_(peer) {
+  const Time now = lateness.context_.now;
+  ++lateness.awaited_.try_emplace(peer, Awaited{.since = now}).first->second.watches;
+  if (lateness.next_look_ == kNever)
+    lateness.next_look_ = now + (lateness.period_ = lateness.look_every());
+}
+
+// Observers find a starved member silent although it runs.
+bool Lateness::is_silent(PeerId peer) const {
+  if (peer == kSelf) return false;
+  const auto found = awaited_.find(peer);
+  if (found != awaited_.end() && found->second.is_silent)
+    return detector_.answered_at(peer) < found->second.since;
+  const membership::Member* known = member(peer);
+  if (known == nullptr || (!known->is_absent() && !known->is_suspect())) return false;
+  if (known->state() == membership::State::kGone) return detector_.is_absent(peer);
+  return detector_.answered_at(peer) < context_.now - patience() &&
+         !roster_.membership().says_it_is_slow(peers_.address(peer));
+}
+
+bool Lateness::is_late(PeerId peer) const {
+  const membership::Member* known = peer == kSelf ? nullptr : member(peer);
+  return (known != nullptr && known->state() == membership::State::kDraining) || is_silent(peer);
+}
+
+// One peer's delay may be its own fault, so the second longest counts.
+Duration Lateness::patience() const {
+  const Duration usual =
+      std::max(remaining(own_delay_), std::min(remaining(longest_[0]), remaining(longest_[1])));
+  return std::min(std::max(kLeastPatience, kTimesUsual * usual), context_.settings.timeout / 2);
+}
+
+Duration Lateness::look_every() const { return patience() / kLooksInPatience; }
+
+// It fades within half a timeout.
+Duration Lateness::remaining(const Delay& delay) const {
+  const Duration memory = context_.settings.timeout / 2;
+  if (delay.at <= context_.now - memory) return {};
+  const double left = 1 - (Seconds(context_.now - delay.at) / memory);
+  return std::chrono::duration_cast<Duration>(delay.length * left);
+}
+
+void Lateness::note_delay(PeerId peer, Duration length) {
+  const bool is_first =
+      longest_[0].peer == peer ||
+      (longest_[1].peer != peer && remaining(longest_[0]) < remaining(longest_[1]));
+  Delay& rival = peer == kSelf ? own_delay_ : longest_[is_first ? 0 : 1];
+  if (length > remaining(rival)) rival = {peer, length, context_.now};
+}
+
+// An answer that is very old was held up by a pause or a cut, and says nothing of the next.
+void Lateness::on_pong(PeerId peer, Time asked) {
+  const Duration took = context_.now - asked;
+  if (peer != kSelf && took < context_.settings.timeout / 2) note_delay(peer, took);
+}
+
+// The view has taken over, or the member is back.
+void Lateness::on_view_changed(PeerId peer) {
+  const auto found = awaited_.find(peer);
+  const membership::Member* known = member(peer);
+  if (found == awaited_.end() || known == nullptr || !found->second.is_silent) return;
+  if (known->is_absent() || known->record.accusers == 0)
+    found->second = {.watches = found->second.watches, .since = context_.now};
+}
+
+std::vector<PeerId> Lateness::look() {
+  if (context_.now < next_look_) return {};
+  note_delay(kSelf, std::min(context_.now - next_look_, patience()));
+  const Time forgotten = context_.now - context_.settings.timeout;
+  std::erase_if(awaited_, [&](const auto& entry) {
+    const Awaited& awaited = entry.second;
+    return awaited.watches == 0 && (!awaited.is_silent || awaited.since < forgotten);
+  });
+  std::vector<PeerId> late;
+  std::size_t pings_left = kMostPingsInLook;
+  auto next = awaited_.upper_bound(resume_from_);
+  for (std::size_t left = awaited_.size(); left > 0; --left, ++next) {
+    if (next == awaited_.end()) next = awaited_.begin();
+    if (pings_left > 0) resume_from_ = next->first;
+    review(next->first, next->second, period_, pings_left);
+    if (next->second.watches > 0 && is_late(next->first)) late.push_back(next->first);
+  }
+  next_look_ = awaited_.empty() ? kNever : context_.now + (period_ = look_every());
+  return late;
+}
+
+// A ping is repeated once in each patience, since it may have been lost with its connection.
+void Lateness::review(PeerId peer, Awaited& awaited, Duration lived, std::size_t& pings_left) {
+  const Time answered_at = detector_.answered_at(peer);
+  if (answered_at > awaited.since) awaited = {.watches = awaited.watches, .since = answered_at};
+  if (peer == kSelf || detector_.presumes_alive(peer) || detector_.is_absent(peer)) return;
+  const Duration limit = patience();
+  bool must_ping = !awaited.is_pinged && awaited.since <= context_.now - lived;
+  if (awaited.is_pinged) {
+    must_ping = (awaited.unanswered_for + lived) / limit > awaited.unanswered_for / limit;
+    awaited.unanswered_for += lived;
+    const bool is_excused = roster_.membership().says_it_is_slow(peers_.address(peer));
+    awaited.is_silent = awaited.is_silent || detector_.is_unreachable(peer) ||
+                        (awaited.unanswered_for >= limit && !is_excused) ||
+                        (awaited.unanswered_for >= limit / 2 && detector_.has_bad_path(peer));
+  }
+  if (!must_ping || pings_left == 0) return;
+  --pings_left;
+  if (!std::exchange(awaited.is_pinged, true)) awaited.since = context_.now;
+  peers_.send(peer, wire::NodePing{context_.now.time_since_epoch().count()});
+}
+
+}  // namespace plasmid

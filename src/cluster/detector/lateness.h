@@ -1,0 +1,85 @@
+// Which peers a write should not wait for. This is only advice: it sends the work elsewhere, and
+// fails no call. Verdicts are the Detector's. journal/passing-over.md has the reasons.
+//
+// A peer is *silent* once a ping has gone unanswered for several times as long as other peers'
+// answers have lately taken. So a cluster that is merely busy grows more patient, and overload does
+// not feed itself.
+#pragma once
+
+#include <array>
+#include <map>
+#include <vector>
+
+#include "cluster/detector/detector.h"
+
+namespace plasmid {
+
+class Lateness {
+ public:
+  // While one exists, the peer is pinged whenever it has lately answered nothing.
+  class Watch {
+   public:
+    Watch(Lateness& lateness, PeerId peer);
+    Watch(const Watch&) = delete;
+    Watch& operator=(const Watch&) = delete;
+    ~Watch() { --lateness_.awaited_.at(peer_).watches; }
+
+   private:
+    Lateness& lateness_;
+    PeerId peer_;
+  };
+
+  Lateness(const Context& context, Peers& peers, const Roster& roster, const Detector& detector)
+      : context_(context), peers_(peers), roster_(roster), detector_(detector) {}
+
+  // By its pings, or by the view.
+  bool is_silent(PeerId peer) const;
+  // It is silent or draining.
+  bool is_late(PeerId peer) const;
+  // Whether it is a member, or has been. Any other name is more likely a mistake than a failure.
+  bool is_known(PeerId peer) const { return member(peer) != nullptr; }
+  Duration patience() const;
+
+  void on_pong(PeerId peer, Time asked);
+  void on_view_changed(PeerId peer);
+  // Returns the watched peers that are late, if it is time to look.
+  std::vector<PeerId> look();
+  Time deadline() const { return next_look_; }
+
+ private:
+  struct Awaited {
+    std::uint32_t watches = 0;
+    Time since;  // It was first watched, or last pinged.
+    bool is_pinged = false;
+    Duration unanswered_for{};  // Only the time that this node has lived through.
+    bool is_silent = false;
+  };
+
+  // A recent delay: of one peer's answer, or of this node's own timer.
+  struct Delay {
+    PeerId peer = kSelf;
+    Duration length{};
+    Time at = Time::min();
+  };
+
+  const membership::Member* member(PeerId peer) const {
+    return roster_.view().find(peers_.address(peer));
+  }
+  Duration look_every() const;
+  void note_delay(PeerId peer, Duration length);
+  Duration remaining(const Delay& delay) const;
+  void review(PeerId peer, Awaited& awaited, Duration lived, std::size_t& pings_left);
+
+  const Context& context_;
+  Peers& peers_;
+  const Roster& roster_;
+  const Detector& detector_;
+  std::map<PeerId, Awaited> awaited_;
+  Time next_look_ = kNever;
+  Duration period_{};  // Before that look.
+  PeerId resume_from_ = kSelf;
+  Delay own_delay_;
+  std::array<Delay, 2> longest_;  // Of two different peers.
+};
+
+}  // namespace plasmid
