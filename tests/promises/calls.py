@@ -74,9 +74,11 @@ class Caller:
             who=self.who,
             host=self.host,
             objs=list(objs),
-            start=now(),
+            start=(start := now()),
             **arguments,
         )
+        if now() - start > 0.03:  # A busy disk has held up the line, and so the call.
+            self.lines.write(stall=[start, now()], who=self.who, host=self.host)
         try:
             yield result
         except Exception as error:

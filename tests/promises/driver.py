@@ -165,15 +165,15 @@ class Driver:
                 except plasmid.ObjectLost as error:
                     caller.store.free([*error.results, *error.lost])
 
-    def make_lasting_jobs(self):
+    def make_lasting_jobs(self, kind):
         time.sleep(
             self.T * self.settings["join"]
         )  # A node refuses more copies than it has members.
         board = Board(self.cluster.scratch / "board")
         for copies in (1, 2, 3):
-            label = f"lasting{copies}"
+            label = f"{kind}{copies}"
             if job := self.rng.choice(self.founders).caller.job(label, copies, detached=True):
-                board.announce_job("lasting_job", label, job)
+                board.announce_job(f"{kind}_job", label, job)
 
     def on_founders(self, step):
         for host in self.founders:
@@ -189,7 +189,9 @@ class Driver:
         self.watch_machine()
         self.repeat(0.1, self.watch_machine)
         if "keep_in_job" in self.settings["traffic"]:
-            self.make_lasting_jobs()
+            self.make_lasting_jobs("lasting")
+        if {"put_keys", "write_shuffles"} & set(self.settings["traffic"]):
+            self.make_lasting_jobs("keyed")
         self.on_founders("add_workers")
         for host in self.hosts[len(self.founders) :]:
             host.lock.acquire()

@@ -17,7 +17,7 @@ from history_of_jobs import FOREVER, Job, find_jobs, write_off
 MAYBE, SURELY = (0, 3), (1, 2)
 MAKES = ("put", "put_many", "create", "scatter")
 BULKY = ("made", "times", "checked", "listed", "polls", "keys", "labels", "counts")
-BULKY += ("losses", "kept", "homes", "crcs")
+BULKY += ("losses", "kept", "homes", "crcs", "table")
 READS = ("get", "get_many", "stream", "adopt")
 
 

@@ -45,6 +45,8 @@ DATASETS = ["put_datasets", "open_datasets", "open_datasets", "open_path", "list
 JOBS = ["run_job", "produce_in_job", "keep_in_job", "list_jobs", "watch_members"]
 ONLY_JOBS = [*JOBS, "read_only", "read_only", "read_async", "hold", "audit", "tidy"]
 AMONG_JOBS = [*ONLY_JOBS, "produce", "keep"]
+KEYS = ["put_keys", "put_keys", "read_keys", "read_keys"]
+SHUFFLES = ["write_shuffles", "write_shuffles", "read_shuffles"]
 RANGES = ["produce_slab", "read_range", "read_ranges", "locate_many", "produce", "keep", "tidy"]
 
 CRASHES = {"kill_node": 3, "freeze_node": 3, "kill_worker": 2, "freeze_worker": 3, "drain": 2}
@@ -69,6 +71,14 @@ ALL = {
 }
 # No node ends unless it was drained, so nothing excuses the loss of an object or a dataset.
 DRAINS = {"racing_drain": 10, "drain_rack": 1, "freeze_node": 1, "cut_pair": 1, "refuse": 1}
+RETRIES = {
+    "faults": {**CATALOG, **CRASHES, **CUTS, "lose_power": 3, "terminate": 3, "resets": 2},
+    "workers": 1,
+    "encrypt": True,
+    "racks": 3,
+    "fault_gap": 0.8,
+    "brief_visits": True,
+}
 
 PROFILES = {
     "calm": {"traffic": OBJECTS + DATASETS, "faults": {}, "racks": 3},
@@ -301,6 +311,8 @@ PROFILES = {
         "fault_gap": 0.7,
         "brief_visits": True,
     },
+    "keys": {"traffic": KEYS, **RETRIES},
+    "shuffles": {"traffic": SHUFFLES, **RETRIES},
     # No node fails, and the loss of one of the catalog's three machines excuses no error.
     "etcd": {
         "traffic": [*AMONG_JOBS, "push", *DATASETS],
@@ -326,6 +338,7 @@ PROFILES = {
 # Faults come in storms, with a calm after each in which repairs must finish. Both are in timeouts.
 STORM, CALM = 10, 5
 FULL_TIMEOUT = 6
+PRODUCERS, PARTITIONS = 5, 3  # Of a shuffle.
 GRACE = 4  # From SIGTERM to a node's deadline.
 
 

@@ -6,6 +6,7 @@ from history import MAKES, MAYBE, READS, History, covered
 from profiles import FULL_TIMEOUT, MIB
 from rules_datasets import DatasetRules
 from rules_jobs import JobRules
+from rules_keys import KeyRules
 from rules_lists import ListRules
 from rules_making import MakingRules
 from rules_members import MemberRules
@@ -69,6 +70,10 @@ PROMISES = {
     "put_after_end": "11g",
     "refs_complete": "11i",
     "home_named": "6a",
+    "key_order": "11l",
+    "key_bytes": "11l, 11m",
+    "one_attempt": "11n",
+    "rerun_mends": "11n",
     "list_order": "V2",
     "list_says_lost": "V3",
     "list_loss_cause": "V3, V4",
@@ -112,7 +117,14 @@ def judge(history: History) -> "Judge":
 
 
 class Judge(
-    MakingRules, ReadingRules, PushingRules, DatasetRules, JobRules, ListRules, MemberRules
+    MakingRules,
+    ReadingRules,
+    PushingRules,
+    DatasetRules,
+    JobRules,
+    ListRules,
+    KeyRules,
+    MemberRules,
 ):
     """Adds the rules for every call and every node. A method named for a call judges it."""
 
@@ -148,7 +160,7 @@ class Judge(
             own_node = h.path(call.host, call.host, gone=h.own_life(call).t[3])
             if (failure := h.failure(call, own_node, own_node=True)) < call.end:
                 self.in_time("node_in_time", call, call.end, failure, "its own node")
-        if call.timeout and call.op != "contains":
+        if call.timeout and call.op not in ("contains", "shuffle_read"):
             self.timeouts(call)
         self.expect(
             "complete_results",

@@ -53,7 +53,7 @@ class JobRules(Verdict):
                 job.seen_ended = min(job.seen_ended, call.end)
             if made < call.start and job.end_began > call.end:
                 self.expect("job_lives", listed, f"the living job {job.label} is not listed", call)
-                if listed:
+                if listed and not job.label.startswith("keyed"):
                     self.count(call, job)
             if (ended := self.had_ended(job)) < call.start:
                 text = f"{job.label} is listed, and had ended at {ended - self.h.zero:.3f}"

@@ -7,6 +7,7 @@ from history import History
 from rules import PROMISES, judge
 from selftest_of_catalog import CATALOG_CASES
 from selftest_of_jobs import JOB_CASES
+from selftest_of_keys import KEY_CASES
 
 STATS = dict.fromkeys(
     ["inflight_peak_bytes", "objects", "fetches", "queued_pushes", "store_used_bytes"], 0
@@ -410,6 +411,7 @@ CASES = [
     ("reloads", lambda s, bad: s.event("reload", 20, 20, host=0, failed=bad)),
     *JOB_CASES,
     *CATALOG_CASES,
+    *KEY_CASES,
 ]
 
 

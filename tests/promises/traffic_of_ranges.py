@@ -5,12 +5,12 @@ import zlib
 
 from board import parsed
 from profiles import node_name
-from traffic_of_jobs import TrafficOfJobs
+from traffic_of_keys import TrafficOfKeys
 
 BLOCK = 60 << 10
 
 
-class TrafficOfRanges(TrafficOfJobs):
+class TrafficOfRanges(TrafficOfKeys):
     def slab(self, uid, size) -> bytes:
         """Bytes that any worker can work out, so that it knows what a range should be."""
         dice = random.Random(uid)
