@@ -104,8 +104,13 @@ class Links {
  public:
   // Where to append messages. Connects if there is no link.
   virtual Buffer& outbox(PeerId link) = 0;
-  // Sends the store's bytes at `offset`. They stay pinned until acknowledged or reset.
+  // Sends the store's bytes at `offset`. They stay pinned until acknowledged or reset, or if the
+  // piece needs no Ack, until Channel::mark_sent().
   virtual void send_piece(PeerId peer, wire::Piece piece, std::uint64_t offset) = 0;
+  // A piece that is shorter than this is copied as it is sent. Others may be sent by reference.
+  virtual std::uint64_t copies_below() const { return 0; }
+  // Whether the peer's kernel has acknowledged all that the link's socket has taken.
+  virtual bool has_delivered_all(PeerId /*link*/) { return true; }
   // Forgets the link and all that waits on it, without reporting a reset.
   virtual void disconnect(PeerId link) = 0;
   // Returns once no other thread is writing this peer's payload to the store. Its next read will

@@ -42,6 +42,10 @@ class Channel final : private wire::FrameReader::Sink {
       : core_(core), peer_(peer), memory_(memory), reader_(*this) {}
 
   wire::FrameWriter& writer() { return writer_; }
+  void mark_sent(std::size_t count) {
+    if (const std::size_t copied = writer_.mark_sent(count))
+      core_.transfer().sender().on_copied(peer_, copied);
+  }
 
   // False if the link must be reset.
   // REQUIRES: `read` is the latest, and has at least one byte.

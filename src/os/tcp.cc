@@ -31,8 +31,6 @@ namespace {
 constexpr std::uint8_t kEstablished = 1;
 constexpr std::uint8_t kListening = 10;
 
-// Below this, a system call and a packet of its own cost more than the kernel's copy does.
-constexpr std::uint64_t kLeastForSendfile = 48 * kKiB;
 constexpr int kMostUnsent = 256 * kKiB;  // So that little payload lies ahead of a message.
 
 constexpr int kLongestIdle = 32767;  // The most seconds that the kernel takes.
@@ -299,6 +297,11 @@ bool is_unacknowledged(int socket, Duration silence) {
   const auto info = info_of(socket);
   return (info.tcpi_unacked > 0 || info.tcpi_probes > 0) &&
          std::chrono::milliseconds(info.tcpi_last_ack_recv) >= silence;
+}
+
+bool has_delivered_all(int socket) {
+  int bytes = 0;
+  return ioctl(socket, SIOCOUTQ, &bytes) == 0 && bytes == 0;
 }
 
 bool has_passed_large_packets(int socket) {

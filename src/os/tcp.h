@@ -19,6 +19,9 @@
 
 namespace plasmid::os {
 
+// Below this, a system call and a packet of its own cost more than the kernel's copy does.
+inline constexpr std::uint64_t kLeastForSendfile = 48 << 10;
+
 struct HostAndPort {
   std::string host;
   std::uint16_t port;
@@ -55,6 +58,8 @@ Fd dial_tcp(const Address& address, Duration unacknowledged_limit);
 Duration round_trip(int socket);
 // Whether packets or keepalives await an acknowledgement, and none has come for this long.
 bool is_unacknowledged(int socket, Duration silence);
+// Whether the far end's kernel has acknowledged all that the socket has taken.
+bool has_delivered_all(int socket);
 // Whether the peer's kernel has acknowledged two full packets' worth, which is more than a
 // connection's first messages. It still answers once the connection has broken.
 bool has_passed_large_packets(int socket);

@@ -63,8 +63,9 @@ class Transfer {
   const Peers& peers() const { return peers_; }
   const Detector& detector() const { return detector_; }
   const Leases& leases() const { return leases_; }
-  // The part that a link's payload goes to.
+  // The parts that a link's payload goes to, and comes from.
   Receiver& receiver() { return receiver_; }
+  Sender& sender() { return sender_; }
 
   // Takes what nodes and owners say to a node. False for a breach of the protocol.
   bool on_message(PeerId link, const wire::Message& message);

@@ -1,6 +1,7 @@
 #include "wire/frame.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "base/check.h"
 #include "base/units.h"
@@ -116,7 +117,7 @@ FrameWriter::Unsent FrameWriter::unsent() {
   return rest_of_frame();
 }
 
-void FrameWriter::mark_sent(std::size_t count) {
+std::size_t FrameWriter::mark_sent(std::size_t count) {
   const std::size_t of_head = std::min(count, head_.size() - head_sent_);
   head_sent_ += of_head;
   for (count -= of_head; count > 0;) {
@@ -126,6 +127,7 @@ void FrameWriter::mark_sent(std::size_t count) {
     count -= sent;
     if (extent.length == 0) ++payload_sent_;
   }
+  return rest_of_frame().empty() ? std::exchange(without_ack_, 0) : 0;
 }
 
 void FrameWriter::start_frame() {
@@ -149,6 +151,7 @@ std::uint32_t FrameWriter::move_pieces_to_frame() {
     extend(head_, bytes_of(piece));
     if (piece.payload_size() > 0) payload_.push_back({offset, piece.length});
     bytes += piece.payload_size();
+    if (piece.needs_ack == 0) ++without_ack_;
   }
   return count;
 }

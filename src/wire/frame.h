@@ -40,7 +40,8 @@ struct Piece {
   std::uint32_t lease_age_ms = kAncient;  // Since the owner last vouched for the sender's copy.
   std::uint32_t overtakes = 0;
   Holds holds = Holds::kNothing;  // Why it is missing, if it is.
-  std::array<std::uint8_t, 3> unused{};
+  std::uint8_t needs_ack = 1;     // Zero: its sender's socket has copied it.
+  std::array<std::uint8_t, 2> unused{};
   std::uint64_t slice_sum = 0;  // See Sender::sum_of_slice().
 
   bool is_missing() const { return length == kMissing; }
@@ -140,7 +141,8 @@ class FrameWriter {
 
   // Empty only if nothing is waiting.
   Unsent unsent();
-  void mark_sent(std::size_t count);
+  // If that ends a frame, returns how many of its pieces need no Ack.
+  std::size_t mark_sent(std::size_t count);
 
  private:
   struct Queued {
@@ -162,6 +164,7 @@ class FrameWriter {
   std::size_t head_sent_ = 0;
   std::vector<Extent> payload_;
   std::size_t payload_sent_ = 0;
+  std::size_t without_ack_ = 0;
 };
 
 }  // namespace plasmid::wire

@@ -108,7 +108,7 @@ struct Referral {
   std::array<std::uint8_t, 6> unused{};
 };
 
-// "I have read this many more pieces, so their pages may be reused."
+// "I have read this many more of the pieces that need an Ack, so their pages may be reused."
 struct Ack {
   static constexpr std::uint32_t kKind = 4;
   std::uint64_t pieces;

@@ -51,6 +51,11 @@ bool Link::is_unacknowledged(Duration silence) const {
   return os::is_unacknowledged(socket_.fd.get(), silence);
 }
 
+// While a write is under way or waits, bytes may lie between the writer and the socket.
+bool Link::has_delivered_all() const {
+  return !awaits_writable_ && !writing_.is_under_way() && os::has_delivered_all(descriptor_);
+}
+
 void Link::set_idle_limit(Duration limit) { os::set_idle_limit(socket_.fd.get(), limit); }
 
 bool Link::has_passed_large_packets() const {
@@ -141,7 +146,7 @@ void Link::write() {
     ssize_t count = 0;
     if (!writing_.run(threads_.core_lock(), [&] { count = send_frame(unsent); })) return;
     if (count < 0) return host_.on_broken(*this);
-    writer().mark_sent(count);
+    channel_.mark_sent(count);
     threads_.note_moved(socket_, count, writing_.took());
     total += count;
     awaits_writable_ = count == 0 || total >= kMostWrittenAtOnce;

@@ -52,6 +52,7 @@ class Link final : public ListHook<Link>, private os::Poller::Handler {
   void measure_round_trip();
   // See os::is_unacknowledged(). REQUIRES: is_attached()
   bool is_unacknowledged(Duration silence) const;
+  bool has_delivered_all() const;       // REQUIRES: is_attached()
   void set_idle_limit(Duration limit);  // REQUIRES: is_attached()
   // See os::has_passed_large_packets(). REQUIRES: is_attached()
   bool has_passed_large_packets() const;

@@ -101,6 +101,15 @@ bool Network::is_unacknowledged(PeerId link) const {
   return found->is_unacknowledged(tick_length(settings_.timeout) + kDelayedAcknowledgement);
 }
 
+std::uint64_t Network::copies_below() const {
+  return keyring_.encrypts ? UINT64_MAX : os::kLeastForSendfile;
+}
+
+bool Network::has_delivered_all(PeerId link) {
+  const Link* found = find_stable(links_, link);
+  return found != nullptr && found->is_attached() && found->has_delivered_all();
+}
+
 void Network::keep_alive(PeerId peer, bool is_wanted) {
   is_wanted ? void(kept_alive_.insert(peer)) : void(kept_alive_.erase(peer));
   Link* link = find_stable(links_, peer);

@@ -29,6 +29,8 @@ class Network final : public Links, private Greeter::Host, private Link::Host {
   bool was_dialed() const override { return name_proof_.holds(os::now()); }
   bool is_unacknowledged(PeerId link) const override;
   bool is_unopened(PeerId link) override { return greeter_.is_unopened(endpoint_of(link)); }
+  std::uint64_t copies_below() const override;
+  bool has_delivered_all(PeerId link) override;
   void keep_alive(PeerId peer, bool is_wanted) override;
   bool are_keepalives_prompt() const override;
   bool has_passed_large_packets(PeerId link) const override { return ended_moving_.contains(link); }

@@ -181,9 +181,7 @@ Charge::Charge(Window& window, std::uint64_t length, std::uint64_t surcharge)
   window.charges_.push_back(*this);
   window.bytes_ += bytes_in_window_;
   ++window.count_;
-  Budget& budget = window.budget_;
-  budget.used_[static_cast<int>(window.direction_)] += bytes_;
-  budget.peak_ = std::max(budget.peak_, budget.used());
+  window.budget_.take(window.direction_, bytes_);
 }
 
 void Charge::note_delivery(Distance& distance) {
@@ -195,7 +193,7 @@ void Charge::note_delivery(Distance& distance) {
 
 Charge::~Charge() {
   if (is_linked()) window_.leave(*this);
-  window_.budget_.used_[static_cast<int>(window_.direction_)] -= bytes_;
+  window_.budget_.give_back(window_.direction_, bytes_);
 }
 
 }  // namespace plasmid

@@ -31,8 +31,15 @@ class Budget {
   std::uint64_t used() const { return used_[0] + used_[1]; }
   std::uint64_t peak() const { return peak_; }
 
+  void take(Direction direction, std::uint64_t bytes) {
+    used_[static_cast<int>(direction)] += bytes;
+    peak_ = std::max(peak_, used());
+  }
+  void give_back(Direction direction, std::uint64_t bytes) {
+    used_[static_cast<int>(direction)] -= bytes;
+  }
+
  private:
-  friend class Charge;
   friend class Window;
 
   std::uint64_t half_;
@@ -82,6 +89,9 @@ class Window {
   void set_limit(std::optional<std::uint64_t> bytes) { limit_ = bytes; }
   bool has_room() const;
   bool is_under_ceiling(std::uint64_t length) const;
+  bool leaves_room_for_block(std::uint64_t length) const {
+    return budget_.used(direction_) + cost_of(length) + (Budget::kSmallest / 2) <= budget_.half();
+  }
 
   // The surcharge, in bytes of the window, for the first grant of small objects to a peer that owes
   // none. See journal/small-objects.md.

@@ -77,7 +77,7 @@ void Routes::pop(std::uint8_t stripe, const wire::Piece& piece) {
   on.last_progress = context_.now;
   --size_;
   if (piece.is_missing()) return;
-  ++on.to_acknowledge;
+  if (piece.needs_ack != 0) ++on.to_acknowledge;
   if (!is_express) measure(piece.length);
 }
 

@@ -69,6 +69,7 @@ bool Sender::on_grant(PeerId link, const wire::Grant& grant, bool is_destination
   outlet.grants.push_back(grant);
   if (link != peer) ++outlet.striped_grants;
   if (is_destination) leads_.join(peer);
+  outlet.is_destination = outlet.is_destination || is_destination;
   turns_.join(outlet);
   if (shared_queue_.is_full() && last_sent_ + kBeforeFirstPings <= context_.now) ping(outlet);
   return true;
@@ -152,26 +153,51 @@ std::uint64_t Sender::sum_of_slice(const wire::Grant& grant, const Copy& copy,
   return sum;
 }
 
-Sender::Sent& Sender::send(Outlet& outlet, const wire::Grant& grant, Copy& copy, wire::Piece piece,
+// Swarms, repairs and pushes fill links, and are paced by their acks. A piece that follows one
+// which needs an Ack has it for free.
+bool Sender::needs_ack(const Outlet& outlet, const wire::Grant& grant, const Copy& copy) const {
+  return !outlet.unacknowledged.empty() || grant.stripe != 0 || grant.swarm != wire::SwarmKey{} ||
+         grant.yields != 0 || outlet.is_destination || !copy.is_in_memory() ||
+         grant.length >= peers_.links().copies_below() ||
+         outlet.copied.bytes() >= outlet.queue_limit.limit() ||
+         !shared_queue_.stays_short(grant.length, window_.size()) ||
+         !window_.leaves_room_for_block(grant.length) || !copied_.trusts(outlet.peer);
+}
+
+Sender::Sent* Sender::send(Outlet& outlet, const wire::Grant& grant, Copy& copy, wire::Piece piece,
                            std::uint64_t offset, Window& window) {
   if (grant.slice.block_length != 0) piece.slice_sum = sum_of_slice(grant, copy, offset);
-  if (!outlet.in_flight) outlet.in_flight.emplace(peers_, detector_, outlet.peer);
-  Sent& sent = *pool_.make(Pin(store_, copy), window, piece.length).release();
-  outlet.unacknowledged.push_back(sent);
-  sent.stripe = grant.stripe;
-  sent.place = shared_queue_.on_sent(piece.length);
+  piece.needs_ack = needs_ack(outlet, grant, copy) ? 1 : 0;
+  const SharedQueue::Place place = shared_queue_.on_sent(piece.length);
   last_sent_ = context_.now;
   store_.note_progress(copy);
   copy.mark_sent();
   peers_.send_piece(stripe_to(outlet.peer, grant.stripe), piece, offset + grant.slice.offset);
   sent_bytes_ += piece.length;
   leases_.shares().count_sent(copy.id.owner, piece.length);
-  return sent;
+  if (piece.needs_ack == 0) {
+    outlet.copied.add(Pin(store_, copy), piece.length, place);
+    leads_.on_delivered(outlet.peer, piece.length);
+    referrals_.on_delivered(outlet.peer, copy);
+    return nullptr;
+  }
+  if (!outlet.in_flight) outlet.in_flight.emplace(peers_, detector_, outlet.peer);
+  Sent& sent = *pool_.make(Pin(store_, copy), window, piece.length).release();
+  outlet.unacknowledged.push_back(sent);
+  sent.stripe = grant.stripe;
+  sent.place = place;
+  return &sent;
+}
+
+void Sender::on_copied(PeerId peer, std::size_t pieces) {
+  if (Outlet* outlet = find_stable(outlets_, peer)) outlet->copied.on_copied(pieces);
+  has_unpinned_ = true;
 }
 
 bool Sender::on_ack(PeerId link, const wire::Ack& ack) {
   Outlet* outlet = find_stable(outlets_, peer_at(link));
   if (outlet == nullptr) return false;
+  if (link == outlet->peer && ack.pieces > 0) outlet->copied.settle();
   std::uint64_t left = ack.pieces;
   auto& all = outlet->unacknowledged;
   for (auto sent = all.begin(); left > 0 && sent != all.end();) {
@@ -207,7 +233,12 @@ void Sender::note_delivery(Outlet& outlet, Sent& sent) {
 void Sender::on_settled(Outlet& outlet) {
   if (outlet.unacknowledged.empty()) outlet.in_flight.reset();
   if (!outlet.grants.empty()) turns_.join(outlet);
-  if (!is_serving(outlet.peer)) drained_.push_back(outlet.peer);
+  if (outlet.is_destination) drained_.push_back(outlet.peer);
+}
+
+void Sender::leave_leads_if_served(Outlet& outlet) {
+  if (!outlet.unacknowledged.empty() || !outlet.grants.empty()) return;
+  if (std::exchange(outlet.is_destination, false)) leads_.leave(outlet.peer);
 }
 
 // The answer goes on the usual link, which shows the reader that both lead to the same node.
@@ -245,7 +276,10 @@ void Sender::disconnect_stripes(Outlet& outlet) {
 }
 
 void Sender::on_reset(PeerId peer) {
-  if (Outlet* outlet = find_stable(outlets_, peer)) disconnect_stripes(*outlet);
+  if (Outlet* outlet = find_stable(outlets_, peer)) {
+    disconnect_stripes(*outlet);
+    copied_.distrust(peer);
+  }
   outlets_.erase(peer);
   leads_.on_reset(peer);
 }
@@ -306,11 +340,19 @@ std::uint64_t Sender::bytes_in_service(bool with_primaries) const {
   return bytes;
 }
 
+// Pieces are copied after a round has ended, and something may be waiting for their room.
+Time Sender::deadline() const {
+  if (has_unpinned_ && !admission_.idle()) return context_.now;
+  return std::min({window_.deadline(), next_pings_, leads_.deadline(), copied_.deadline()});
+}
+
 void Sender::flush() {
+  has_unpinned_ = false;
+  copied_.flush();
   window_.expire();
   express_.expire();
   for (const PeerId peer : drained_) {
-    if (!is_serving(peer)) leads_.leave(peer);
+    if (Outlet* outlet = find_stable(outlets_, peer)) leave_leads_if_served(*outlet);
   }
   drained_.clear();
   for (const PeerId peer : std::exchange(in_lull_, {})) {
@@ -355,7 +397,7 @@ void Sender::on_pong(PeerId peer, Time asked) {
   Outlet* outlet = find_stable(outlets_, peer);
   if (outlet == nullptr || asked < outlet->pinged) return;
   outlet->pinged = kNever;
-  shared_queue_.on_pong(outlet->ping_place);
+  shared_queue_.on_passed(outlet->ping_place);
 }
 
 // Any peer may stall with all that it has been sent. So it gets no second piece that would leave
@@ -396,7 +438,7 @@ Step Sender::send_next(Outlet& outlet) {
     const wire::Holds why = bytes->offset ? wire::Holds::kReferred : why_missing(copy, grant);
     outlet.pop_grant();
     peers_.send_piece(stripe_to(outlet.peer, grant.stripe), {.holds = why}, 0);
-    if (!is_serving(outlet.peer)) leads_.leave(outlet.peer);
+    leave_leads_if_served(outlet);
     return {Step::Kind::kMoved};
   }
   if (leads_.hold(outlet.peer, outlet.queue_limit.used())) return {Step::Kind::kIdle};
@@ -412,9 +454,10 @@ Step Sender::send_next(Outlet& outlet) {
   outlet.pop_grant();
   const wire::Piece piece{grant.length,
                           leases_.age_for_peer(*copy, grant.swarm != wire::SwarmKey{})};
-  Sent& block = send(outlet, grant, *copy, piece, *bytes->offset, window_);
-  block.buffer = std::move(bytes->hold);
-  block.flight = outlet.queue_limit.on_sent(piece.length);
+  if (Sent* block = send(outlet, grant, *copy, piece, *bytes->offset, window_)) {
+    block->buffer = std::move(bytes->hold);
+    block->flight = outlet.queue_limit.on_sent(piece.length);
+  }
   return {Step::Kind::kMoved, cost * grant.length};
 }
 

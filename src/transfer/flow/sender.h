@@ -13,6 +13,7 @@
 #include "store/admission.h"
 #include "store/store.h"
 #include "transfer/flow/budget.h"
+#include "transfer/flow/copied_pieces.h"
 #include "transfer/flow/shared_queue.h"
 #include "transfer/flow/spill_buffers.h"
 #include "transfer/pull/referrals.h"
@@ -34,6 +35,7 @@ class QueueLimit {
 
   bool is_reached() const { return used_ >= limit_; }
   std::uint64_t used() const { return used_; }
+  std::uint64_t limit() const { return limit_; }
   bool is_unused() const { return pieces_ == 0; }
   Flight on_sent(std::uint64_t bytes) {
     ++pieces_;
@@ -68,7 +70,8 @@ class Sender final : private Server {
         referrals_(context, detector, heap),
         leads_(context),
         window_(context, budget, Direction::kSending),
-        express_(context, budget, Direction::kSending) {
+        express_(context, budget, Direction::kSending),
+        copied_(context, peers, detector, budget, shared_queue_) {
     admission.set_server(*this);
   }
 
@@ -76,6 +79,8 @@ class Sender final : private Server {
   bool on_stripe(PeerId link);
   bool on_grant(PeerId link, const wire::Grant& grant, bool is_destination);
   bool on_ack(PeerId link, const wire::Ack& ack);
+  // The link's socket has taken so many more of the pieces that need no Ack.
+  void on_copied(PeerId peer, std::size_t pieces);
   void on_pong(PeerId peer, Time asked);
   void on_reset(PeerId peer);
   // Forgets all that was granted on the peer's stripes. The peer will grant it again. See Routes.
@@ -97,12 +102,13 @@ class Sender final : private Server {
   void tick() { referrals_.tick(); }
   bool idle() const { return referrals_.idle(); }
   void flush();
-  Time deadline() const { return std::min({window_.deadline(), next_pings_, leads_.deadline()}); }
+  Time deadline() const;
   std::uint64_t sent_bytes() const { return sent_bytes_; }
 
  private:
   // The kernel sends from the store's own pages, and on one machine the peer reads from them. So
-  // they stay pinned until the peer itself acknowledges; TCP's word is not enough.
+  // they stay pinned until the peer itself acknowledges; TCP's word is not enough. The exception is
+  // CopiedPieces.
   struct Sent : boost::intrusive::list_base_hook<> {
     Sent(Pin pin, Window& window, std::uint64_t length)
         : copy(std::move(pin)), charge(window, length) {}
@@ -120,6 +126,7 @@ class Sender final : private Server {
   struct Outlet : Turn {
     Outlet(Sender& sender, PeerId id)
         : peer(id),
+          copied(sender.copied_, id),
           spilled(sender.spill_buffers_, [&sender, this] { sender.turns_.join(*this); }) {}
     Outlet(const Outlet&) = delete;
     Outlet& operator=(const Outlet&) = delete;
@@ -132,6 +139,7 @@ class Sender final : private Server {
     void skip_void_grants();
 
     PeerId peer;
+    CopiedPieces::Backlog copied;
     std::bitset<wire::kMostStripes + 1> stripes;
     // Those of stripes that have ended are void. They keep their places, by which `spilled` reads
     // ahead, but none is ever first.
@@ -148,15 +156,18 @@ class Sender final : private Server {
     SharedQueue::Place ping_place{};
     std::optional<InFlight> in_flight;  // While anything is unacknowledged.
     bool has_delivered = false;         // Since the last piece was sent.
+    bool is_destination = false;        // Of a push: it may take part in `leads_`.
   };
 
   std::uint64_t bytes_in_service(bool with_primaries) const override;
   void share_out_grants(Outlet& asking);
   bool refer(PeerId reader, const wire::Grant& grant, const Copy& copy);
   bool send_express(Outlet& outlet, const wire::Grant& grant);
-  // `offset` is that of the grant's block.
-  Sent& send(Outlet& outlet, const wire::Grant& grant, Copy& copy, wire::Piece piece,
+  bool needs_ack(const Outlet& outlet, const wire::Grant& grant, const Copy& copy) const;
+  // `offset` is that of the grant's block. Null if the piece needs no Ack.
+  Sent* send(Outlet& outlet, const wire::Grant& grant, Copy& copy, wire::Piece piece,
              std::uint64_t offset, Window& window);
+  void leave_leads_if_served(Outlet& outlet);
   std::uint64_t sum_of_slice(const wire::Grant& grant, const Copy& copy, std::uint64_t offset);
   void note_delivery(Outlet& outlet, Sent& sent);
   void on_settled(Outlet& outlet);
@@ -181,7 +192,9 @@ class Sender final : private Server {
   Window window_;
   Window express_;
   SharedQueue shared_queue_;
-  bool is_held_ = false;  // A piece is waiting for room in `shared_queue_`.
+  CopiedPieces copied_;
+  bool has_unpinned_ = false;  // Since the last flush.
+  bool is_held_ = false;       // A piece is waiting for room in `shared_queue_`.
   Time last_sent_;
   Time next_pings_ = kNever;
   RoundRobin<Outlet> turns_;
@@ -189,7 +202,7 @@ class Sender final : private Server {
   StableMap<PeerId, Outlet> outlets_;
   // Their next block waits for the end of a lull.
   std::vector<PeerId> in_lull_;
-  // They were owed nothing at an acknowledgement, but grants may have come with it.
+  // They may have been owed nothing at an acknowledgement, but grants may have come with it.
   std::vector<PeerId> drained_;
   std::size_t grant_limit_ = wire::kMostGrants;  // No peer may have been told more.
   std::uint64_t sent_bytes_ = 0;

@@ -24,11 +24,16 @@ class SharedQueue {
   };
 
   bool is_full() const { return sent_ - passed_ >= limit_; }
+  // Whether so many more bytes leave it shorter than `most`, and well short of its limit.
+  bool stays_short(std::uint64_t bytes, std::uint64_t most) const {
+    return sent_ - passed_ + bytes <= std::min(most, limit_ / 4 * 3);
+  }
   Place on_sent(std::uint64_t bytes) { return {sent_ += bytes, sent_ - passed_}; }
   // `interval` is how long a wait in the queue may be.
   void on_acknowledged(const Place& place, Duration latency, Duration interval);
-  // A ping may pass payload that its connection is holding back, so it says nothing of the rate.
-  void on_pong(const Place& place) { passed_ = std::max(passed_, place.position); }
+  // For news that says nothing of the rate: a ping may pass payload that its connection is holding
+  // back, and TCP's word is asked for late.
+  void on_passed(const Place& place) { passed_ = std::max(passed_, place.position); }
 
  private:
   static constexpr std::uint64_t kLeast = 96 * kKiB;  // Two blocks, so that the link never rests.

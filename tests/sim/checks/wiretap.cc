@@ -85,10 +85,29 @@ void Wiretap::on_piece(const End& end, const wire::Piece& piece, Bytes payload) 
   }
   books.written += payload.size();
   const auto kind = piece.is_missing() ? Arrival::Kind::kMissing : Arrival::Kind::kPiece;
-  books_of(end.socket ^ 1).coming.push_back({kind, books.written, grant, 0, payload});
+  const Arrival arrival{kind, books.written, grant, 0, payload, {}, piece.needs_ack == 0};
+  books_of(end.socket ^ 1).coming.push_back(arrival);
   if (piece.is_missing()) return;
-  books.unacknowledged.push_back(piece.length);
   charge(end, piece.length);
+  if (!arrival.is_copied) return books.unacknowledged.push_back({piece.length, books.copied});
+  books.copied += piece.length;
+  if (!payload.empty()) books.being_copied.push_back(arrival);
+}
+
+void Wiretap::on_frame_written(const End& end) {
+  if (run_.scenario.is_experiment) return;
+  for (const Arrival& arrival : std::exchange(books_of(end.socket).being_copied, {}))
+    check_payload(end.node, end.far_node, arrival);
+}
+
+void Wiretap::on_delivered(const End& end) {
+  if (!run_.scenario.is_experiment) note_delivered(end, books_of(end.socket).copied);
+}
+
+void Wiretap::note_delivered(const End& end, std::uint64_t copied) {
+  std::uint64_t& delivered = books_of(end.socket).delivered;
+  if (copied > delivered) charge(end, -static_cast<std::int64_t>(copied - delivered));
+  delivered = std::max(delivered, copied);
 }
 
 void Wiretap::on_read(const End& end, std::uint64_t count) {
@@ -108,7 +127,8 @@ void Wiretap::on_arrival(const End& end, const Arrival& arrival) {
       return books.to_answer.push_back(arrival.grant);
     case Arrival::Kind::kAck:
       for (std::uint64_t i = 0; i < arrival.pieces && !books.unacknowledged.empty(); ++i) {
-        charge(end, -std::int64_t{books.unacknowledged.front()});
+        charge(end, -std::int64_t{books.unacknowledged.front().first});
+        note_delivered(end, books.unacknowledged.front().second);
         books.unacknowledged.pop_front();
       }
       return;
@@ -117,7 +137,7 @@ void Wiretap::on_arrival(const End& end, const Arrival& arrival) {
       catalog_.owner(arrival.owner).last_answered[end.node] = run_.now();
       return;
     case Arrival::Kind::kPiece:
-      check_payload(end, arrival);
+      on_landed(end, arrival);
       [[fallthrough]];
     case Arrival::Kind::kMissing:
       return charge(end, -std::int64_t{arrival.grant.length});
@@ -125,19 +145,24 @@ void Wiretap::on_arrival(const End& end, const Arrival& arrival) {
 }
 
 // A sender that has given up the connection has rightly let go of the bytes too.
-void Wiretap::check_payload(const End& end, const Arrival& arrival) {
+void Wiretap::on_landed(const End& end, const Arrival& arrival) {
   landed_bytes_[end.node] += arrival.payload.size();
   if (catalog_.find(arrival.grant.object) == nullptr) return;
+  catalog_.presence(catalog_.at(arrival.grant.object), end.node).last_block = run_.now();
+  if (!arrival.is_copied && !books_of(end.socket ^ 1).is_closed)
+    check_payload(end.far_node, end.node, arrival);
+}
+
+void Wiretap::check_payload(NodeId from, NodeId to, const Arrival& arrival) {
+  if (arrival.payload.empty() || catalog_.find(arrival.grant.object) == nullptr) return;
   Object& object = catalog_.at(arrival.grant.object);
-  catalog_.presence(object, end.node).last_block = run_.now();
-  if (arrival.payload.empty() || books_of(end.socket ^ 1).is_closed) return;
-  if (catalog_.presence(object, end.far_node).may_look_wrong) return;
+  if (catalog_.presence(object, from).may_look_wrong) return;
   Bytes truth = object.content.block(arrival.grant.block);
   if (arrival.grant.slice.block_length != 0)
     truth = truth.subspan(arrival.grant.slice.offset, arrival.grant.length);
   if (std::memcmp(arrival.payload.data(), truth.data(), truth.size()) == 0) return;
   run_.violate("1b sent bytes", "what n{} sent n{} as block {} of {} is not that, or has changed",
-               end.far_node, end.node, arrival.grant.block, short_name(object.ref.id));
+               from, to, arrival.grant.block, short_name(object.ref.id));
 }
 
 void Wiretap::charge(const End& end, std::int64_t bytes) {

@@ -34,6 +34,9 @@ class Wiretap {
 
   // REQUIRES: none of the frame has been sent.
   void on_frame(const End& end, const wire::FrameWriter::Unsent& frame, const Memory& memory);
+  void on_frame_written(const End& end);
+  // The far end's kernel has all that was written.
+  void on_delivered(const End& end);
   void on_read(const End& end, std::uint64_t count);
   void on_closed(const End& end);
 
@@ -52,6 +55,7 @@ class Wiretap {
     std::uint64_t pieces = 0;
     Bytes payload{};  // In the sender's store.
     OwnerId owner{};
+    bool is_copied = false;
   };
 
   struct Books {
@@ -61,14 +65,20 @@ class Wiretap {
     bool is_closed = false;
     std::list<Arrival> coming;
     std::list<wire::Grant> to_answer;
-    std::list<std::uint32_t> unacknowledged;
+    // With each, the bytes of the copied pieces before it, for which its Ack stands too.
+    std::list<std::pair<std::uint32_t, std::uint64_t>> unacknowledged;
+    std::uint64_t copied = 0;     // The bytes of all pieces that need no Ack,
+    std::uint64_t delivered = 0;  // and of those that are known to have left.
+    std::vector<Arrival> being_copied;
   };
 
   Books& books_of(std::uint64_t socket);
   void on_message(const End& end, const wire::Message& message);
   void on_piece(const End& end, const wire::Piece& piece, Bytes payload);
   void on_arrival(const End& end, const Arrival& arrival);
-  void check_payload(const End& end, const Arrival& arrival);
+  void note_delivered(const End& end, std::uint64_t copied);
+  void on_landed(const End& end, const Arrival& arrival);
+  void check_payload(NodeId from, NodeId to, const Arrival& arrival);
   void charge(const End& end, std::int64_t bytes);
 
   Run& run_;

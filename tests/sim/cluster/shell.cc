@@ -39,7 +39,10 @@ Shell::Shell(World& world, NodeId self, Memory memory, Core& core, Process& proc
       process_(process),
       ticker_(world.run.scenario.timeout),
       scratch_(world.run.dice.spread(kKiB, 64 * kKiB)),
-      has_threads_(!world.run.scenario.is_experiment && world.run.dice.one_in(2)) {
+      has_threads_(!world.run.scenario.is_experiment && world.run.dice.one_in(2)),
+      copies_below_(world.run.scenario.is_experiment || world.run.dice.one_in(2)
+                        ? os::kLeastForSendfile
+                        : UINT64_MAX) {
   world.fabric.hosts[self].accept = [this](std::shared_ptr<Socket> socket) {
     strangers_.push_back(
         std::make_unique<Line>(*this, std::move(socket), Line::Stage::kAwaitsHello));
@@ -78,6 +81,13 @@ void Shell::finish_reading(PeerId peer) {
 bool Shell::is_unacknowledged(PeerId peer) const {
   const Link* link = find_stable(links_, peer);
   return link != nullptr && link->line && link->line->socket->is_unacknowledged();
+}
+
+bool Shell::has_delivered_all(PeerId peer) {
+  const Link* link = find_stable(links_, peer);
+  if (link == nullptr || !link->line || !link->line->socket->has_delivered_all()) return false;
+  world_.wiretap.on_delivered(link->line->end());
+  return true;
 }
 
 bool Shell::is_unopened(PeerId peer) {
@@ -292,14 +302,17 @@ bool Shell::write(Link& link) {
       world_.wiretap.on_frame(link.line->end(), unsent, memory_);
       process_.spend(costs::kSend + costs::of_messages(unsent.head.size()));
       socket.write(unsent.head);
-      writer.mark_sent(unsent.head.size());
+      link.channel.mark_sent(unsent.head.size());
       continue;
     }
     const Extent part{unsent.payload[0].offset, std::min(unsent.payload[0].length, socket.room())};
     note_waiting_messages(link);
     process_.spend(costs::of_payload(part.length));
-    socket.write(memory_, part);
-    writer.mark_sent(part.length);
+    const bool is_copied = unsent.payload[0].length < copies_below_;
+    is_copied ? socket.write(part.of(*memory_), true) : socket.write(memory_, part);
+    if (unsent.payload.size() == 1 && part.length == unsent.payload[0].length)
+      world_.wiretap.on_frame_written(link.line->end());
+    link.channel.mark_sent(part.length);
   }
   return true;
 }

@@ -28,6 +28,8 @@ class Shell final : public Links {
   void finish_reading(PeerId peer) override;
   bool was_accepted(PeerId peer) const override;
   bool is_unacknowledged(PeerId peer) const override;
+  std::uint64_t copies_below() const override { return copies_below_; }
+  bool has_delivered_all(PeerId peer) override;
   bool is_unopened(PeerId peer) override;
   void keep_alive(PeerId peer, bool is_wanted) override;
   bool are_keepalives_prompt() const override;
@@ -101,6 +103,7 @@ class Shell final : public Links {
   Ticker ticker_;
   Buffer scratch_;
   bool has_threads_;
+  const std::uint64_t copies_below_;  // As in clear text, or as when encrypted.
   List<Line> ready_;
   List<Line> overtaken_;  // In mid-read.
   List<Line> to_serve_;   // In this round.

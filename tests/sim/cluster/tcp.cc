@@ -73,9 +73,9 @@ std::uint64_t Socket::room() const {
   return most - std::min(buffered_, most);
 }
 
-void Socket::write(Bytes bytes) {
+void Socket::write(Bytes bytes, bool is_payload) {
   const auto copy = std::make_shared<const Buffer>(bytes.begin(), bytes.end());
-  queue({copy, *copy});
+  queue({copy, *copy, is_payload});
 }
 
 void Socket::write(const Memory& memory, Extent extent) {
@@ -134,6 +134,7 @@ void Socket::queue(Segment segment) {
   if (state_ == State::kBroken) return;
   segment.written = fabric_.run.now();
   buffered_ += segment.bytes.size();
+  undelivered_ += segment.bytes.size();
   unsent_.push_back(std::move(segment));
   transmit();
 }
@@ -177,7 +178,10 @@ void Socket::launch(Segment segment) {
   last_arrival_ = std::max(last_arrival_, host().busy_until + latency + run.dice.up_to(latency));
   run.at(last_arrival_, [self = shared_from_this(), segment = std::move(segment)]() mutable {
     const std::shared_ptr<Socket> far = self->far_.lock();
-    if (far && far->state_ == State::kOpen) return far->on_arrived(std::move(segment));
+    if (far && far->state_ == State::kOpen) {
+      self->undelivered_ -= segment.bytes.size();
+      return far->on_arrived(std::move(segment));
+    }
     if (self->fabric_.outages.is_cut(self->far_host_, self->host_)) {
       return self->await_acknowledgement();
     }

@@ -64,13 +64,14 @@ class Socket : public std::enable_shared_from_this<Socket> {
 
   // How much more it takes.
   std::uint64_t room() const;
-  void write(Bytes bytes);
+  void write(Bytes bytes, bool is_payload = false);
   // As sendfile: the bytes are taken from `memory` only when the far end reads them.
   void write(const Memory& memory, Extent extent);
 
   // See Links::keep_alive().
   void keep_alive(bool is_wanted);
   bool is_unacknowledged() const { return is_unacknowledged_; }
+  bool has_delivered_all() const { return undelivered_ == 0 && !is_unacknowledged_; }
   bool has_hung_up() const { return far_closed_; }
   bool is_readable() const { return !unread_.empty(); }
   // Fills `place` as far as it can, and says how far.
@@ -126,6 +127,7 @@ class Socket : public std::enable_shared_from_this<Socket> {
   std::list<Segment> unread_;
   std::uint64_t payload_read_ = 0;
   std::uint64_t buffered_ = 0;  // Written here, and not yet read there.
+  std::uint64_t undelivered_ = 0;
   bool is_transmitting_ = false;
   bool is_unacknowledged_ = false;
   bool is_kept_alive_ = false;
