@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <boost/container/small_vector.hpp>
 
+#include "requests/get/holder_choice.h"
+
 namespace plasmid {
 
 Slice::Slice(Call& call, WorkerTools& tools, std::span<ReadTarget> targets, Time since)
@@ -98,41 +100,28 @@ bool Slice::wait_for_owners(std::span<const std::uint32_t> indexes) {
   });
 }
 
-// A counting sort. Homes keep the order of their first mention, or all readers would begin at the
-// same one.
 void Slice::send_for(std::span<const std::uint32_t> indexes) {
   if (!wait_for_owners(indexes)) {
     for (const std::uint32_t index : indexes) begin_read(index);
     return;
   }
-  struct Home {
-    PeerId peer;
-    std::uint32_t end = 0;  // Of its parcels.
-  };
-  boost::container::small_vector<Home, 16> homes;
-  boost::container::small_vector<std::uint32_t, 16> home_of;
-  home_of.reserve(indexes.size());
-  Map<Address, std::uint32_t> numbers;
-  for (const std::uint32_t index : indexes) {
-    const Address& address = targets_[index].ref.home;
-    const auto [entry, is_new] = numbers.try_emplace(address, homes.size());
-    if (is_new) homes.push_back({tools_.transfer.peers().id_of(address)});
-    ++homes[home_of.emplace_back(entry->second)].end;
-  }
-  for (std::uint32_t first = 0; Home & home : homes) first += std::exchange(home.end, first);
+  HolderChoice choice(tools_.transfer, indexes.size());
+  for (const std::uint32_t index : indexes) choice.add(targets_[index].ref);
+  choice.choose();
   parcels_ = std::vector<SliceParcel>(indexes.size());
   for (std::size_t i = 0; i < indexes.size(); ++i) {
-    SliceParcel& parcel = parcels_[homes[home_of[i]].end++];
+    SliceParcel& parcel = parcels_[choice.take_place(i)];
     parcel.slice = this;
     parcel.index = indexes[i];
   }
   Fetcher& fetcher = tools_.transfer.fetcher();
   const Lane lane = lane_for_small();
-  for (std::uint32_t next = 0; const Home& home : homes) {
-    for (; next < home.end; ++next) {
+  for (std::uint32_t next = 0; const HolderChoice::Holder& holder : choice.holders()) {
+    for (; next < holder.end; ++next) {
       SliceParcel& parcel = parcels_[next];
       const ReadTarget& target = targets_[parcel.index];
-      if (fetcher.add_to_run(parcel, target.ref, target.copy, home.peer, lane)) {
+      if (fetcher.add_to_run(parcel, target.ref, target.copy, holder.peer, lane)) {
+        parcel.run()->is_of_many = size() > 1;
         ++under_way_;
       } else {
         begin_read(parcel.index);

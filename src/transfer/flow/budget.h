@@ -64,6 +64,7 @@ class Distance {
   // Zero until a piece has gone alone. A window that took its own queue for distance would grow
   // without end.
   Duration known() const { return is_known_ ? least_ : Duration(); }
+  Duration least() const { return least_; }
 
  private:
   Duration least_ = Duration::max();

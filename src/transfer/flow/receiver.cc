@@ -18,6 +18,8 @@ constexpr std::size_t kMostStripedPeers = 16;
 // Slower pieces that land together leave gaps, in which their sender takes this node for stalled
 // and gives its share to other destinations. So they go one after another, on the usual link.
 constexpr Duration kSlowPush = milliseconds(20);
+// Below this, an exchange costs more for its frames than for its bytes.
+constexpr std::uint64_t kThinExchange = 64 * kKiB;
 
 }  // namespace
 
@@ -37,6 +39,7 @@ Receiver::Receiver(const Context& context, Peers& peers, Detector& detector, Bud
 void Receiver::queue(Want& want) {
   const auto lane = static_cast<std::size_t>(want.lane_);
   Queue& queue = find_or_make(inlets_, want.peer_, *this, want.peer_).queues[lane];
+  queue.is_urgent = (queue.is_urgent && !queue.wants.empty()) || !want.may_join();
   enlist(queue.wants, want);
   turns_[lane].join(queue);
 }
@@ -236,7 +239,15 @@ bool Receiver::must_hold_back(const Queue& queue, Lane lane) const {
                    inlet.has_delivered);
 }
 
+// Nagle's algorithm, for the gathers of different workers: while a thin exchange is open, the next
+// one fills up. That pays only if the time goes on waiting for cores, and not on distance.
+bool Receiver::waits_to_join(const Queue& queue) const {
+  return !queue.is_urgent && queue.owed_pieces > 0 && queue.owed_bytes < kThinExchange &&
+         queue.granted_at < context_.now && queue.latency / 2 > queue.inlet->distance.least();
+}
+
 Step Receiver::grant_next(Queue& queue, Window& window) {
+  if (waits_to_join(queue)) return {Step::Kind::kIdle};
   while (!queue.wants.empty()) {
     Want& want = queue.wants.front();
     if (must_hold_back(queue, want.lane_)) break;
@@ -274,6 +285,7 @@ void Receiver::grant(Queue& queue, Want& want, const Range& range, Window& windo
   const std::uint64_t surcharge = opens_exchange ? window.cost_of_exchange() : 0;
   queue.owed_bytes += range.place.length;
   ++queue.owed_pieces;
+  queue.granted_at = context_.now;
   if (!inlet.in_flight) {
     inlet.in_flight.emplace(peers_, detector_, inlet.peer);
     inlet.last_progress = context_.now;

@@ -75,6 +75,8 @@ class Receiver {
     std::uint64_t owed_bytes = 0;
     std::size_t owed_pieces = 0;
     Duration latency{};
+    Time granted_at;
+    bool is_urgent = false;  // One of `wants` may not wait to join others.
   };
 
   // All that is wanted from one peer.
@@ -97,6 +99,7 @@ class Receiver {
   };
 
   bool must_hold_back(const Queue& queue, Lane lane) const;
+  bool waits_to_join(const Queue& queue) const;
   Step grant_next(Queue& queue, Window& window);
   void grant(Queue& queue, Want& want, const Range& range, Window& window);
   static std::uint8_t stripe_for(Inlet& inlet, const Want& want, const Range& range);

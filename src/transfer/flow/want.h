@@ -108,6 +108,8 @@ class Want : public ListHook<Want> {
   // The want is passed over while its peer owes this many bytes in its lane, to all wants together.
   virtual std::uint64_t share() const { return std::numeric_limits<std::uint64_t>::max(); }
   virtual bool is_in_swarm() const { return false; }
+  // Whether its grants may wait for a busy peer's last answer, and so share a frame with others.
+  virtual bool may_join() const { return false; }
 
   // One bad checksum may be the wire's fault. This many in a row are the peer's.
   bool is_faulty() const { return mismatches >= 8; }

@@ -116,6 +116,7 @@ class Run final : public Want,
   const Detector::Watch holder;
   const Ticks first_tick;
   const Time began;
+  bool is_of_many = false;   // Its call has other objects.
   bool has_seconds = false;  // Some of its refs name a second holder.
   // Why it is being split, unless it is only to be polled.
   bool is_troubled = false;
@@ -125,6 +126,7 @@ class Run final : public Want,
   friend class Parcel;
 
   std::optional<Range> choose() override;
+  bool may_join() const override { return is_of_many; }
   void on_granted(const Range& /*range*/) override { ++next_; }
   void on_piece(const Landed& piece) override;
   Granted* grant_of(const Parcel& parcel);

@@ -1,0 +1,53 @@
+// Says from which holder a gather takes each of its small objects, and sorts them by holder.
+//
+// An exchange with one more holder costs as much as a dozen more objects in an open one. So where a
+// ref names two holders, the objects go to as few as a greedy vertex cover finds. See
+// journal/thin-exchanges.md.
+#pragma once
+
+#include <boost/container/small_vector.hpp>
+
+#include "transfer/transfer.h"
+
+namespace plasmid {
+
+class HolderChoice {
+ public:
+  struct Holder {
+    PeerId peer;
+    std::uint32_t end = 0;   // Of its objects, once all have taken their places.
+    std::uint32_t open = 0;  // Objects that it holds, and for which none is chosen yet.
+    std::uint64_t bytes_at_home = 0;
+    bool is_asked = false;
+  };
+
+  HolderChoice(Transfer& transfer, std::size_t objects) : transfer_(transfer) {
+    objects_.reserve(objects);
+  }
+
+  void add(const Ref& ref);
+  void choose();
+  // For each object once, after choose().
+  std::uint32_t take_place(std::size_t object) { return holders_[objects_[object].home].end++; }
+  // In the order of their first mention, or all readers would begin at the same one.
+  std::span<const Holder> holders() const { return {holders_.data(), holders_.size()}; }
+
+ private:
+  // Places in `holders_`. They are equal once one has been chosen.
+  struct Object {
+    std::uint32_t home;
+    std::uint32_t second;
+  };
+
+  std::uint32_t number_of(PeerId peer);
+  void cover();
+  void assign(Object& object, std::uint32_t holder);
+
+  Transfer& transfer_;
+  boost::container::small_vector<Holder, 16> holders_;
+  boost::container::small_vector<Object, 16> objects_;
+  Map<PeerId, std::uint32_t> numbers_;
+  bool has_choice_ = false;
+};
+
+}  // namespace plasmid
