@@ -194,6 +194,11 @@ class Peers {
   void send_soon(PeerId id, const M& message, std::span<const typename M::Item> items) {
     wire::append(is_exchanging(id) ? held_[id] : outbox(id), message, items);
   }
+  // The same at any time. The caller must know that something will follow, if that matters.
+  template <class M>
+  void send_with_next(PeerId id, const M& message) {
+    wire::append(held_[id], message);
+  }
   void send_piece(PeerId id, wire::Piece piece, std::uint64_t offset) {
     send_held(id);
     links_.send_piece(id, piece, offset);

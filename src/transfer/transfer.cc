@@ -29,7 +29,7 @@ Transfer::Transfer(Context& context, const Memory& memory, Links& links)
       swarms_(context, peers_, detector_, receiver_, uploads_),
       fetcher_(context, peers_, roster_, detector_, questions_, store_, leases_, receiver_,
                swarms_),
-      pushes_(context, peers_, detector_, lateness_, store_),
+      pushes_(context, peers_, detector_, lateness_, store_, sender_),
       monitors_(context, peers_, detector_, store_, fetcher_),
       bookings_(context, peers_, detector_, roster_.shares(), store_, memory.spill_file,
                 memory.admission),
@@ -146,6 +146,8 @@ bool Transfer::on_block_message(PeerId link, const wire::Message& message) {
       },
       [&](const wire::EndStripes&) { sender_.end_stripes(peer); },
       [&](const wire::GrantLimit& limit) { receiver_.on_limit(peer, limit.grants); },
+      [&](const wire::Credit& credit) { sender_.on_credit(peer, credit); },
+      [&](const wire::Credited& said) { return receiver_.on_credited(peer, said); },
       [&](const wire::Audit& request) { audit(request); },
       [&](const wire::Referral& referral) { fetcher_.on_referral(peer, referral); },
       [&](const wire::In<wire::Query>& query) { answer(peer, query); },
@@ -192,7 +194,11 @@ bool Transfer::on_push_message(PeerId peer, const wire::Message& message) {
   const wire::Cases cases{
       [&](const wire::Offer& offer) {
         if (wire::is_placement(offer.keep)) restorer_.try_again(offer.ref.id);
-        return arrivals_.on_offer(peer, offer);
+        if (!arrivals_.on_offer(peer, offer)) return false;
+        if (offer.held == wire::Offer::kLacksCredit)
+          receiver_.note_lack_of_credit(peer, offer.ref.size);
+        return offer.held != wire::Offer::kWithBytes ||
+               receiver_.expect(peer, offer.ref, arrivals_.start_latest(peer, offer.queue));
       },
       [&](const wire::Withdraw& withdraw) { arrivals_.on_withdraw(peer, withdraw); },
       [&](const wire::Noted&) { arrivals_.on_noted(peer); },
@@ -337,7 +343,7 @@ std::vector<PeerId> Transfer::tick() {
 // queued for it. If others may be waiting for that credit, the reset comes early.
 bool Transfer::needs_reset(PeerId suspect) const {
   const auto is_short = [this](Direction direction) {
-    return budget_.used(direction) + Budget::kSmallest / 2 > budget_.half();
+    return !budget_.leaves_room_for_block(direction, 0);
   };
   const bool is_in_the_way = peers_.is_exchanging(suspect) &&
                              (is_short(Direction::kSending) || is_short(Direction::kReceiving));

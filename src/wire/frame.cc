@@ -145,8 +145,10 @@ void FrameWriter::start_frame() {
 std::uint32_t FrameWriter::move_pieces_to_frame() {
   std::uint32_t count = 0;
   std::uint64_t bytes = 0;
+  const bool leaves_messages = messages_.size() - messages_framed_ > kMostMessageBytesInFrame;
   for (; !pieces_.empty() && count < kMostPiecesInFrame && bytes < enough_payload_; ++count) {
     const auto [piece, offset] = pieces_.front();
+    if (piece.is_unasked != 0 && leaves_messages) break;  // It must not overtake its offer.
     pieces_.pop_front();
     extend(head_, bytes_of(piece));
     if (piece.payload_size() > 0) payload_.push_back({offset, piece.length});

@@ -41,7 +41,8 @@ struct Piece {
   std::uint32_t overtakes = 0;
   Holds holds = Holds::kNothing;  // Why it is missing, if it is.
   std::uint8_t needs_ack = 1;     // Zero: its sender's socket has copied it.
-  std::array<std::uint8_t, 2> unused{};
+  std::uint8_t is_unasked = 0;    // It is that of the oldest Offer with bytes that has had none.
+  std::uint8_t unused = 0;
   std::uint64_t slice_sum = 0;  // See Sender::sum_of_slice().
 
   bool is_missing() const { return length == kMissing; }

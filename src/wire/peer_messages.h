@@ -120,6 +120,26 @@ struct GrantLimit {
   std::uint64_t grants;
 };
 
+// "You may send me so many more bytes with their offers." It lasts as long as the connection.
+struct Credit {
+  static constexpr std::uint32_t kKind = 720;
+  std::int64_t sent;  // The receiver's clock.
+  std::uint32_t bytes;
+  std::uint32_t is_recall = 0;  // Not zero: give back all that you have.
+};
+
+// Goes before the first offer that spends after a Credit, and answers a recall. The leases of later
+// pieces are dated by `sent`, as others are by their grants.
+struct Credited {
+  static constexpr std::uint32_t kKind = 721;
+  std::int64_t sent;
+  std::uint64_t returned = 0;
+};
+
+inline constexpr std::uint64_t kMostCredit = 1 << 20;  // Of one connection.
+// What an object spends. Its offer takes heap, however small it is.
+inline std::uint64_t credit_for(std::uint64_t size) { return size < 1024 ? 1024 : size; }
+
 // A reader's first message on a stripe. The holder sends it back on the usual link.
 struct Stripe {
   static constexpr std::uint32_t kKind = 24;
@@ -210,6 +230,11 @@ enum class QueueId : std::uint64_t { kPushes };
 // One object of a push, a scatter or a placement. It is settled by Stored or Refused.
 struct Offer {
   static constexpr std::uint32_t kKind = 11;
+  // Values of `held`. With the last, a piece follows without a grant.
+  static constexpr std::uint32_t kHeld = 1;
+  static constexpr std::uint32_t kLacksCredit = 2;
+  static constexpr std::uint32_t kWithBytes = 3;
+
   Ref ref;
   std::uint32_t held;  // Zero: the sender has no copy, so it is fetched from its home.
   Keep keep;
@@ -323,7 +348,7 @@ struct NeedsDisk {
 using SwarmKinds = Kinds<Subscribe, Unsubscribe, Availability, Have, More>;
 using PushKinds = Kinds<Offer, Withdraw, Stored, Refused, Noted, Full, Waiting, Failed, NeedsDisk,
                         Monitor, MonitorFailed, AskPrimaries, Primaries>;
-using BlockKinds =
-    Kinds<Grant, GrantLimit, Ack, Stripe, EndStripes, Audit, Referral, Query, Answers>;
+using BlockKinds = Kinds<Grant, GrantLimit, Credit, Credited, Ack, Stripe, EndStripes, Audit,
+                         Referral, Query, Answers>;
 
 }  // namespace plasmid::wire

@@ -79,8 +79,8 @@ bool Window::has_room() const {
 
 // A piece larger than the whole ceiling goes alone. That takes an object of over 28 GiB.
 bool Window::is_under_ceiling(std::uint64_t length) const {
-  const std::uint64_t used = budget_.used(direction_);
-  return used == 0 || used + cost_of(length) <= budget_.half();
+  return budget_.used(direction_) == 0 ||
+         budget_.promised(direction_) + cost_of(length) <= budget_.half();
 }
 
 // A grant, a piece and an ack, with their wakeups, cost as much CPU as 64 KiB of payload. That

@@ -31,6 +31,16 @@ class Budget {
   std::uint64_t used() const { return used_[0] + used_[1]; }
   std::uint64_t peak() const { return peak_; }
 
+  // Standing credit is not in flight, but may be at any moment. See Credits.
+  std::uint64_t lent() const { return lent_; }
+  void set_lent(std::uint64_t bytes) { lent_ = bytes; }
+  std::uint64_t promised(Direction direction) const {
+    return used(direction) + (direction == Direction::kReceiving ? lent_ : 0);
+  }
+  bool leaves_room_for_block(Direction direction, std::uint64_t bytes) const {
+    return promised(direction) + bytes + (kSmallest / 2) <= half_;
+  }
+
   void take(Direction direction, std::uint64_t bytes) {
     used_[static_cast<int>(direction)] += bytes;
     peak_ = std::max(peak_, used());
@@ -44,6 +54,7 @@ class Budget {
 
   std::uint64_t half_;
   std::array<std::uint64_t, 2> used_{};
+  std::uint64_t lent_ = 0;
   std::uint64_t peak_ = 0;
   Time last_lone_read_ = Time::min();
   // The best rate that any window has kept up for several samples. The link is at least as fast.
@@ -91,7 +102,7 @@ class Window {
   bool has_room() const;
   bool is_under_ceiling(std::uint64_t length) const;
   bool leaves_room_for_block(std::uint64_t length) const {
-    return budget_.used(direction_) + cost_of(length) + (Budget::kSmallest / 2) <= budget_.half();
+    return budget_.leaves_room_for_block(direction_, cost_of(length));
   }
 
   // The surcharge, in bytes of the window, for the first grant of small objects to a peer that owes

@@ -28,6 +28,7 @@ Receiver::Receiver(const Context& context, Peers& peers, Detector& detector, Bud
       peers_(peers),
       detector_(detector),
       budget_(budget),
+      credits_(context, peers, budget),
       congestion_(context, peers.links()),
       windows_{Window(context, budget, Direction::kReceiving),
                Window(context, budget, Direction::kReceiving),
@@ -48,6 +49,30 @@ Duration Receiver::latency_of(const Want& want) const {
   const Inlet* inlet = find_stable(inlets_, want.peer_);
   return inlet == nullptr ? Duration{}
                           : inlet->queues[static_cast<std::size_t>(want.lane_)].latency;
+}
+
+bool Receiver::expect(PeerId peer, const Ref& ref, Want* want) {
+  Inlet* inlet = find_stable(inlets_, peer);
+  if (inlet == nullptr || !inlet->credit.spend(ref.size)) return false;
+  const std::optional<Range> chosen = want == nullptr ? std::nullopt : want->choose();
+  if (!chosen || chosen->object != ref.id || chosen->place.length != ref.size) want = nullptr;
+  if (want == nullptr) inlet->credit.note_waste();
+  const Range range = want == nullptr ? Range{ref.id, 0, {0, ref.size}} : *chosen;
+  const Lane lane = want == nullptr ? Lane::kPrimaries : want->lane_;
+  auto granted = open_grant(inlet->queues[static_cast<std::size_t>(lane)], want, range, 0);
+  granted->asked_at = inlet->credit.heard_at();
+  inlet->granted.expect(std::move(granted));
+  if (want != nullptr) want->on_granted(range);
+  return true;
+}
+
+bool Receiver::on_credited(PeerId peer, const wire::Credited& said) {
+  Inlet* inlet = find_stable(inlets_, peer);
+  return inlet != nullptr && inlet->credit.on_credited(said);
+}
+
+void Receiver::note_lack_of_credit(PeerId peer, std::uint64_t size) {
+  find_or_make(inlets_, peer, *this, peer).credit.note_lack(size);
 }
 
 bool Receiver::match(PeerId link, std::span<const wire::Piece> pieces) {
@@ -74,15 +99,15 @@ void Receiver::land(PeerId link, const wire::Piece& piece, std::uint64_t checksu
   Inlet& inlet = *inlets_.at(peer);
   Granted& grant = inlet.granted.at(stripe_of(link), 0);
   Want* const want = grant.want;
-  Landed landed{grant.block, grant.unit, grant.charge.since(), {}, checksum, Time::min()};
+  Landed landed{grant.block, grant.unit, grant.asked_at, {}, checksum, Time::min()};
   landed.slice_sum = piece.slice_sum;
   if (want != nullptr) --want->granted_count_;
   if (piece.is_missing()) {
     landed.missing = piece.holds;
   } else {
-    grant.charge.note_delivery(inlet.distance);
+    if (piece.is_unasked == 0) grant.charge.note_delivery(inlet.distance);
     received_bytes_ += piece.length;
-    enlist(to_acknowledge_, inlet);
+    if (piece.needs_ack != 0) enlist(to_acknowledge_, inlet);
   }
   // The sender measured the lease's age after `granted_at`, so this errs on the safe side.
   if (piece.lease_age_ms != wire::Piece::kAncient) {
@@ -94,7 +119,9 @@ void Receiver::land(PeerId link, const wire::Piece& piece, std::uint64_t checksu
   Queue& queue = inlet.queues[static_cast<std::size_t>(grant.lane)];
   queue.owed_bytes -= grant.place.length;
   --queue.owed_pieces;
-  note_latency(queue, context_.now - landed.granted_at);
+  piece.is_unasked != 0 ? inlet.credit.on_landed(grant.length)
+                        : note_latency(queue, context_.now - landed.granted_at);
+  const bool ends_batch = grant.lane == Lane::kPrimaries && queue.owed_pieces == 0;
   queue.wants.splice(queue.wants.begin(), queue.at_share);
   inlet.granted.pop(stripe_of(link), piece);
   inlet.has_delivered = true;
@@ -104,6 +131,7 @@ void Receiver::land(PeerId link, const wire::Piece& piece, std::uint64_t checksu
     inlet.in_flight.reset();
     inlet.ListHook<Owing>::unlink();
   }
+  if (ends_batch && !congestion_.limit()) inlet.credit.top_up();
   for (std::size_t lane = 0; lane < kLanes; ++lane) {
     if (!inlet.queues[lane].wants.empty()) turns_[lane].join(inlet.queues[lane]);
   }
@@ -278,11 +306,10 @@ std::uint8_t Receiver::stripe_for(Inlet& inlet, const Want& want, const Range& r
   return want.lane_ == Lane::kLoneReads || want.mismatches > 0 ? 0 : inlet.granted.choose();
 }
 
-void Receiver::grant(Queue& queue, Want& want, const Range& range, Window& window) {
+Pool<Granted>::Pointer Receiver::open_grant(Queue& queue, Want* want, const Range& range,
+                                            std::uint64_t surcharge) {
   Inlet& inlet = *queue.inlet;
-  const bool opens_exchange =
-      want.lane_ == Lane::kSmallReads && !want.is_in_swarm() && queue.owed_bytes == 0;
-  const std::uint64_t surcharge = opens_exchange ? window.cost_of_exchange() : 0;
+  const auto lane = &queue - inlet.queues.data();
   queue.owed_bytes += range.place.length;
   ++queue.owed_pieces;
   queue.granted_at = context_.now;
@@ -292,11 +319,21 @@ void Receiver::grant(Queue& queue, Want& want, const Range& range, Window& windo
     owing_.push_back(inlet);
     next_look_ = std::min(next_look_, context_.now + kShortestStall);
   }
-  Pool<Granted>::Pointer granted = pool_.make(want, want.lane_, range, window, surcharge);
-  granted->stripe = stripe_for(inlet, want, range);
-  want.granted_.push_back(*granted);
-  ++want.granted_count_;
   inlet.has_delivered = false;
+  auto granted = pool_.make(want, static_cast<Lane>(lane), range, windows_[lane], surcharge);
+  if (want == nullptr) return granted;
+  want->granted_.push_back(*granted);
+  ++want->granted_count_;
+  return granted;
+}
+
+void Receiver::grant(Queue& queue, Want& want, const Range& range, Window& window) {
+  Inlet& inlet = *queue.inlet;
+  const bool opens_exchange =
+      want.lane_ == Lane::kSmallReads && !want.is_in_swarm() && queue.owed_bytes == 0;
+  const std::uint8_t stripe = stripe_for(inlet, want, range);
+  auto granted = open_grant(queue, &want, range, opens_exchange ? window.cost_of_exchange() : 0);
+  granted->stripe = stripe;
   if (want.lane_ == Lane::kLoneReads) window.note_lone_read();
   if (want.lane_ == Lane::kSmallReads || want.lane_ == Lane::kLargeReads) {
     read_at_ = context_.now;

@@ -1,6 +1,6 @@
 // Grants ranges to peers as the budget allows, and knows where each piece belongs when it comes.
-// No payload arrives without a grant from here, which is what bounds a gather from any number of
-// senders.
+// No payload arrives without a grant or Credits from here, which is what bounds a gather from any
+// number of senders.
 #pragma once
 
 #include <array>
@@ -10,6 +10,7 @@
 #include "cluster/detector/detector.h"
 #include "transfer/flow/budget.h"
 #include "transfer/flow/congestion_window.h"
+#include "transfer/flow/credits.h"
 #include "transfer/flow/routes.h"
 
 namespace plasmid {
@@ -22,6 +23,12 @@ class Receiver {
   // From grant to landing, lately, for the peer and lane of this want. Zero if none has landed.
   Duration latency_of(const Want& want) const;
   const Window& window(Lane lane) const { return windows_[static_cast<std::size_t>(lane)]; }
+
+  // For an offer with bytes. They are for what `want` chooses next, or without a want, for nothing.
+  // These two return false for a breach of the protocol.
+  bool expect(PeerId peer, const Ref& ref, Want* want);
+  bool on_credited(PeerId peer, const wire::Credited& said);
+  void note_lack_of_credit(PeerId peer, std::uint64_t size);
 
   // See Routes::match().
   bool match(PeerId link, std::span<const wire::Piece> pieces);
@@ -81,13 +88,15 @@ class Receiver {
 
   // All that is wanted from one peer.
   struct Inlet : ListHook<Inlet>, ListHook<Owing>, ListHook<Striped> {
-    Inlet(Receiver& of, PeerId id) : peer(id), granted(of.context_, of.peers_, id) {
+    Inlet(Receiver& of, PeerId id)
+        : peer(id), granted(of.context_, of.peers_, id), credit(of.credits_, id) {
       for (Queue& queue : queues) queue.inlet = this;
     }
 
     PeerId peer;
     std::array<Queue, kLanes> queues;
     Routes granted;
+    Credits::Account credit;
     Distance distance;
     std::optional<InFlight> in_flight;       // While anything is granted, even if it is revoked.
     std::optional<std::size_t> most_grants;  // Once the peer has said.
@@ -101,6 +110,8 @@ class Receiver {
   bool must_hold_back(const Queue& queue, Lane lane) const;
   bool waits_to_join(const Queue& queue) const;
   Step grant_next(Queue& queue, Window& window);
+  Pool<Granted>::Pointer open_grant(Queue& queue, Want* want, const Range& range,
+                                    std::uint64_t surcharge);
   void grant(Queue& queue, Want& want, const Range& range, Window& window);
   static std::uint8_t stripe_for(Inlet& inlet, const Want& want, const Range& range);
   void note_latency(Queue& queue, Duration latency);
@@ -112,6 +123,7 @@ class Receiver {
   Peers& peers_;
   Detector& detector_;
   const Budget& budget_;
+  Credits credits_;
   CongestionWindow congestion_;
   std::array<Window, kLanes> windows_;
   std::array<RoundRobin<Queue>, kLanes> turns_;

@@ -23,6 +23,8 @@ const Granted& Routes::oldest() const {
   for (const auto& stripe : stripes_) {
     if (since(*stripe) < since(*first)) first = stripe.get();
   }
+  if (!unasked_.empty() && unasked_.front()->charge.since() < since(*first))
+    return *unasked_.front();
   return *first->granted.front();
 }
 
@@ -55,11 +57,22 @@ void Routes::send(Pool<Granted>::Pointer grant) {
   on.granted.push_back(std::move(grant));
 }
 
+void Routes::expect(Pool<Granted>::Pointer grant) {
+  usual_.owed_bytes += grant->charge.bytes();
+  ++size_;
+  unasked_.push_back(std::move(grant));
+}
+
 bool Routes::match(std::uint8_t stripe, std::span<const wire::Piece> pieces) {
   if (stripe > stripes_.size()) return false;
   auto& granted = route(stripe).granted;
   auto next = granted.begin();
   for (const wire::Piece& piece : pieces) {
+    if (piece.is_unasked != 0) {
+      if (stripe != 0 || unasked_.empty() || piece.overtakes != 0) return false;
+      next = granted.insert(next, std::move(unasked_.front()));
+      unasked_.pop_front();
+    }
     if (std::cmp_greater_equal(piece.overtakes, granted.end() - next)) return false;
     const auto answered = next + static_cast<std::ptrdiff_t>(piece.overtakes);
     std::rotate(next, answered, answered + 1);

@@ -9,6 +9,7 @@
 // journal/connections.md.
 #pragma once
 
+#include <boost/container/deque.hpp>
 #include <deque>
 #include <memory>
 #include <vector>
@@ -29,6 +30,7 @@ class Routes {
   template <class Visit>
   void for_each(Visit visit) const {
     for (const auto& grant : usual_.granted) visit(*grant);
+    for (const auto& grant : unasked_) visit(*grant);
     for (const auto& stripe : stripes_) {
       for (const auto& grant : stripe->granted) visit(*grant);
     }
@@ -37,6 +39,8 @@ class Routes {
   // The stripe for the next grant that may go on any. Zero is the usual link.
   std::uint8_t choose();
   void send(Pool<Granted>::Pointer grant);
+  // For a piece that will come on the usual link without being asked for.
+  void expect(Pool<Granted>::Pointer grant);
 
   // Moves the grants that these pieces answer to the front, in the pieces' order. False if a piece
   // answers no grant, or has the wrong length.
@@ -80,6 +84,7 @@ class Routes {
   Peers& peers_;
   PeerId peer_;
   Route usual_;
+  boost::container::deque<Pool<Granted>::Pointer> unasked_;  // Until they are matched.
   std::vector<std::unique_ptr<Route>> stripes_;
   std::size_t size_ = 0;
 

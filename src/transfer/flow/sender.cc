@@ -20,6 +20,11 @@ constexpr std::uint64_t kCostOfRepair = 32;
 constexpr std::size_t kPingedAtOnce = 8;
 constexpr Duration kBeforeFirstPings = std::chrono::milliseconds(10);
 
+// As the `unit` of a grant, which is otherwise of no use here: it stands for an offer with bytes.
+constexpr std::uint32_t kUnasked = UINT32_MAX;
+// A lease that is older than this when it lands would soon have every reader ask the owner.
+constexpr Ticks kCreditIsRecentFor = 6;
+
 bool can_serve(const Copy* copy, const wire::Grant& grant) {
   if (copy == nullptr || !copy->has(grant.block)) return false;
   const std::uint64_t length = copy->extent_of(grant.block).length;
@@ -44,6 +49,7 @@ void QueueLimit::on_acknowledged(const Flight& flight, Duration latency, Duratio
 void Sender::Outlet::pop_grant() {
   do {
     if (grants.front().stripe != 0) --striped_grants;
+    if (grants.front().unit == kUnasked) --unasked_grants;
     if (grants.front().yields != 0) --yielding_grants;
     grants.pop_front();
     spilled.advance();
@@ -59,20 +65,48 @@ bool Sender::on_grant(PeerId link, const wire::Grant& grant, bool is_destination
   Outlet& outlet = find_or_make(outlets_, peer, *this, peer);
   if (grant.stripe != stripe_of(link) || !outlet.has(grant.stripe)) return false;
   const std::size_t void_grants = outlet.stripes.none() ? outlet.striped_grants : 0;
-  if (outlet.grants.size() - void_grants == wire::kMostGrants) return false;
+  if (outlet.grants.size() - void_grants - outlet.unasked_grants == wire::kMostGrants) return false;
   share_out_grants(outlet);
   if (grant.express != 0 && link == peer && send_express(outlet, grant)) return true;
   const bool ends_yielding =
       grant.yields == 0 && outlet.yielding_grants > 0 && outlet.only_yields();
   if (ends_yielding) outlet.credit = std::max<std::int64_t>(outlet.credit, 0);
   if (grant.yields != 0) ++outlet.yielding_grants;
-  outlet.grants.push_back(grant);
+  outlet.grants.emplace_back(grant).unit = 0;
   if (link != peer) ++outlet.striped_grants;
   if (is_destination) leads_.join(peer);
   outlet.is_destination = outlet.is_destination || is_destination;
   turns_.join(outlet);
   if (shared_queue_.is_full() && last_sent_ + kBeforeFirstPings <= context_.now) ping(outlet);
   return true;
+}
+
+void Sender::on_credit(PeerId peer, const wire::Credit& credit) {
+  Outlet& outlet = find_or_make(outlets_, peer, *this, peer);
+  outlet.standing_credit += credit.bytes;
+  outlet.credited_at = context_.now;
+  outlet.unsent_echo = wire::Credited{credit.sent};
+  if (credit.is_recall != 0)
+    peers_.send(peer, wire::Credited{credit.sent, std::exchange(outlet.standing_credit, 0)});
+}
+
+std::uint32_t Sender::plan_offers(PeerId peer, std::uint64_t credit, bool have_leases) const {
+  if (peer == kSelf || !copied_.trusts(peer)) return wire::Offer::kHeld;
+  const Outlet* outlet = find_stable(outlets_, peer);
+  if (outlet == nullptr || outlet->standing_credit < credit) return wire::Offer::kLacksCredit;
+  const bool is_stale = context_.now - outlet->credited_at > context_.length_of(kCreditIsRecentFor);
+  return have_leases && is_stale ? wire::Offer::kHeld : wire::Offer::kWithBytes;
+}
+
+void Sender::offer_with_bytes(PeerId peer, const wire::Offer& offer) {
+  Outlet& outlet = *outlets_.at(peer);
+  outlet.standing_credit -= wire::credit_for(offer.ref.size);
+  if (const auto echo = std::exchange(outlet.unsent_echo, {})) peers_.send_with_next(peer, *echo);
+  peers_.send_with_next(peer, offer);
+  const auto length = static_cast<std::uint32_t>(offer.ref.size);
+  outlet.grants.push_back({.object = offer.ref.id, .block = 0, .length = length, .unit = kUnasked});
+  ++outlet.unasked_grants;
+  turns_.join(outlet);
 }
 
 // A grant waits in this node's heap, and cannot be refused. So all peers that have read from here
@@ -110,7 +144,8 @@ bool Sender::send_express(Outlet& outlet, const wire::Grant& grant) {
   if (grant.length > kPacketCost && (is_held_ || shared_queue_.is_full())) return false;
   Copy* copy = store_.find(grant.object);
   if (!can_serve(copy, grant) || !copy->is_in_memory()) return false;
-  const auto overtakes = static_cast<std::uint32_t>(outlet.grants.size() - outlet.striped_grants);
+  const auto overtakes = static_cast<std::uint32_t>(outlet.grants.size() - outlet.striped_grants -
+                                                    outlet.unasked_grants);
   if (refer(outlet.peer, grant, *copy)) {
     peers_.send_piece(outlet.peer, {.overtakes = overtakes, .holds = wire::Holds::kReferred}, 0);
   } else {
@@ -427,6 +462,7 @@ Step Sender::send_next(Outlet& outlet) {
   }
 
   const wire::Grant grant = outlet.grants.front();
+  const std::uint8_t is_unasked = grant.unit == kUnasked ? 1 : 0;
   Copy* copy = store_.find(grant.object);
   if (copy != nullptr && is_served_in_place(*copy) && admission_.is_in_lull()) {
     in_lull_.push_back(outlet.peer);
@@ -437,7 +473,8 @@ Step Sender::send_next(Outlet& outlet) {
   if (!bytes->offset || refer(outlet.peer, grant, *copy)) {
     const wire::Holds why = bytes->offset ? wire::Holds::kReferred : why_missing(copy, grant);
     outlet.pop_grant();
-    peers_.send_piece(stripe_to(outlet.peer, grant.stripe), {.holds = why}, 0);
+    peers_.send_piece(stripe_to(outlet.peer, grant.stripe),
+                      {.holds = why, .is_unasked = is_unasked}, 0);
     leave_leads_if_served(outlet);
     return {Step::Kind::kMoved};
   }
@@ -452,8 +489,10 @@ Step Sender::send_next(Outlet& outlet) {
   const std::uint64_t cost = outlet.only_yields() && !context_.draining ? kCostOfRepair : 1;
   outlet.has_delivered = false;
   outlet.pop_grant();
-  const wire::Piece piece{grant.length,
-                          leases_.age_for_peer(*copy, grant.swarm != wire::SwarmKey{})};
+  const wire::Piece piece{
+      .length = grant.length,
+      .lease_age_ms = leases_.age_for_peer(*copy, grant.swarm != wire::SwarmKey{}),
+      .is_unasked = is_unasked};
   if (Sent* block = send(outlet, grant, *copy, piece, *bytes->offset, window_)) {
     block->buffer = std::move(bytes->hold);
     block->flight = outlet.queue_limit.on_sent(piece.length);

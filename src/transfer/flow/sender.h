@@ -87,6 +87,14 @@ class Sender final : private Server {
   void end_stripes(PeerId peer);
   void on_stripe_reset(PeerId link);
 
+  void on_credit(PeerId peer, const wire::Credit& credit);
+  // The `held` of a batch of offers that would spend so much. Leases are dated by the last Credit,
+  // so a worker's objects need a recent one.
+  std::uint32_t plan_offers(PeerId peer, std::uint64_t credit, bool have_leases) const;
+  // The piece takes its turn as if it had been granted, and the offer goes with it at the latest.
+  // REQUIRES: plan_offers() has said so.
+  void offer_with_bytes(PeerId peer, const wire::Offer& offer);
+
   // What to tell a peer about the object. A copy that is still arriving counts as nothing.
   wire::Holds holds(const ObjectId& id) const;
   // Whether the peer has a grant waiting here, or a piece on its way.
@@ -144,9 +152,13 @@ class Sender final : private Server {
     // Those of stripes that have ended are void. They keep their places, by which `spilled` reads
     // ahead, but none is ever first.
     std::deque<wire::Grant> grants;
+    std::size_t unasked_grants = 0;  // They stand for offers with bytes.
     std::size_t yielding_grants = 0;
     std::size_t striped_grants = 0;          // Void if there are no `stripes`.
     std::optional<std::size_t> grant_limit;  // What the peer was last told.
+    std::uint64_t standing_credit = 0;
+    Time credited_at;
+    std::optional<wire::Credited> unsent_echo;
     SpillBuffers::Reader spilled;
     boost::intrusive::list<Sent> unacknowledged;  // Owned. On all connections, oldest first.
     QueueLimit queue_limit;

@@ -49,9 +49,9 @@ struct Landed {
 
 class Want;
 
-// A grant that has been sent, and has no answer yet.
+// A grant that has no answer yet. An offer with bytes stands for one that was never sent.
 struct Granted : ListHook<Granted>, wire::Grant {
-  Granted(Want& for_want, Lane in, const Range& range, Window& window, std::uint64_t surcharge)
+  Granted(Want* for_want, Lane in, const Range& range, Window& window, std::uint64_t surcharge)
       : wire::Grant{.object = range.object,
                     .block = range.block,
                     .length = static_cast<std::uint32_t>(range.place.length),
@@ -61,7 +61,7 @@ struct Granted : ListHook<Granted>, wire::Grant {
                     .unit = range.unit,
                     .swarm = range.swarm,
                     .slice = range.slice},
-        want(&for_want),
+        want(for_want),
         lane(in),
         place(range.place),
         charge(window, place.length, surcharge) {}
@@ -70,6 +70,7 @@ struct Granted : ListHook<Granted>, wire::Grant {
   Lane lane;
   Extent place;
   Charge charge;
+  Time asked_at = charge.since();  // Its peer answers after this.
 };
 
 // A source of grants to one peer: a Run, the Download of a small object, or one source of a Swarm.

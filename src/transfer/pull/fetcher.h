@@ -74,8 +74,9 @@ class Fetcher {
            !copy.is_dropped();
   }
   // Instead of fetch(). Successive calls for one holder make a run. False, with nothing done, if
-  // the object needs a fetch.
-  bool add_to_run(Parcel& parcel, const Ref& ref, const Pin& copy, PeerId holder, Lane lane);
+  // the object needs a fetch. `goes_next`: it must be what its run chooses next.
+  bool add_to_run(Parcel& parcel, const Ref& ref, const Pin& copy, PeerId holder, Lane lane,
+                  bool goes_next = false);
   // REQUIRES: it is under way.
   void split_off(Parcel& parcel) { split(parcel); }
   // For a reader that is still waiting for room. It takes no bytes, but hears of a failure as early

@@ -109,6 +109,7 @@ class Run final : public Want,
     return std::span(parcels_.data(), parcels_.size()).subspan(first_) |
            std::views::filter([](const Parcel* parcel) { return parcel != nullptr; });
   }
+  bool is_all_granted() const { return next_ == parcels_.size(); }
   Parcel& front() const { return *parcels_[first_]; }  // A run that is in any list has one.
   std::size_t size() const { return parcels_.size() - first_; }  // At most.
   std::uint64_t bytes() const { return bytes_; }                 // Of all that were added.

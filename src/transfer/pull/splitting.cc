@@ -5,13 +5,13 @@
 
 namespace plasmid {
 
-bool Fetcher::add_to_run(Parcel& parcel, const Ref& ref, const Pin& copy, PeerId holder,
-                         Lane lane) {
+bool Fetcher::add_to_run(Parcel& parcel, const Ref& ref, const Pin& copy, PeerId holder, Lane lane,
+                         bool goes_next) {
   if (!suits_a_run(ref, *copy) || (!fetches_.empty() && fetches_.contains(ref.id))) return false;
   const Party party = is_offered(lane) ? Party{holder} : party_for(ref, holder);
   Run* run = is_run_open_ && !starting_runs_.empty() ? &starting_runs_.back() : nullptr;
   if (run == nullptr || run->peer() != holder || run->lane() != lane ||
-      run->holder.party().owner != party.owner) {
+      run->holder.party().owner != party.owner || (goes_next && !run->is_all_granted())) {
     if (!is_healthy(holder) || (!is_offered(lane) && first_holder(ref, holder) != holder)) {
       return false;
     }

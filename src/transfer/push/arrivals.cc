@@ -297,8 +297,9 @@ bool Arrivals::wait_for_owner(Arrival& arrival) {
 // A scatter does not wait for its owner, since its sender would only begin again.
 void Arrivals::start_fetch(Arrival& arrival) {
   if (arrival.offer.keep != wire::Keep::kScattered && !wait_for_owner(arrival)) return;
-  if (arrival.offer.held == 0 || !fetcher_.add_to_run(arrival, arrival.offer.ref, arrival.copy,
-                                                      arrival.queue.peer, arrival.lane())) {
+  if (arrival.offer.held == 0 ||
+      !fetcher_.add_to_run(arrival, arrival.offer.ref, arrival.copy, arrival.queue.peer,
+                           arrival.lane(), arrival.offer.held == wire::Offer::kWithBytes)) {
     fetch(arrival, arrival);
   }
 }

@@ -49,6 +49,12 @@ class Arrivals {
 
   // False for a breach of the protocol.
   bool on_offer(PeerId peer, const wire::Offer& offer);
+  // Starts the offer that has just come, if it need not wait. Returns what will take its bytes.
+  Want* start_latest(PeerId peer, wire::QueueId id) {
+    OfferQueue& queue = *find_queue(peer, id);
+    start_more(queue);
+    return queue.offers.back().run();
+  }
   void on_withdraw(PeerId peer, const wire::Withdraw& withdraw);
   void on_noted(PeerId peer);
   void on_reset(PeerId peer);

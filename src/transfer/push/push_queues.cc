@@ -7,14 +7,6 @@
 #include "wire/repair_messages.h"
 
 namespace plasmid {
-namespace {
-
-// A destination reserves room for what is offered, so no more is offered than keeps a link busy.
-constexpr std::uint64_t kMostOfferedBytes = 32 * kMiB;
-// What the queues to one destination share until it has said how many offers it can take.
-constexpr std::size_t kFirstWindow = 64;
-
-}  // namespace
 
 PushQueues::Key PushQueues::key_of(const PushOrder& order, const Ref& ref) {
   if (order.keep == wire::Keep::kCache) return {};
@@ -424,43 +416,6 @@ void PushQueues::serve_starved(Destination& to) {
   while (to.offered < wire::kMostOffers && !to.starved.empty()) {
     Queue& queue = take_front(to.starved);
     if (!queue.has_cancelled) offer_more(queue);
-  }
-}
-
-// A queue takes at most half of the offers that the others leave, so those that are stuck leave
-// some for the rest.
-void PushQueues::offer_more(Queue& queue) {
-  Destination& to = queue.to;
-  const std::size_t window =
-      queue.window.value_or(std::max(kFirstWindow / to.queues.size(), wire::kFewestOffersOfQueue));
-  while (!queue.waiting.empty() && queue.offered.size() < window) {
-    if (queue.waiting.front().is_closed) {
-      queue.waiting.pop_front();
-      --queued_;
-      continue;
-    }
-    if (!queue.offered.empty() && to.offered >= wire::kMostLastingOffers) return;
-    if (to.offered + queue.offered.size() >= wire::kMostOffers) {
-      if (queue.offered.empty()) enlist(to.starved, queue);
-      return;
-    }
-    // Two are always allowed, so that the link does not rest between large objects.
-    if (queue.offered.size() >= 2 && queue.offered_bytes >= kMostOfferedBytes) return;
-    Entry& entry = queue.offered.emplace_back(std::move(queue.waiting.front()));
-    queue.waiting.pop_front();
-    entry.number = queue.next_number++;
-    entry.is_lent = to.offered - to.lent >= wire::kMostLastingOffers;
-    if (entry.is_lent) ++to.lent;
-    ++to.offered;
-    const PushOrder::Item& item = entry.item();
-    queue.offered_bytes += item.ref.size;
-    peers_.send(
-        to.peer,
-        wire::Offer{item.ref, holds(item.ref) ? 1U : 0U, entry.order->keep, queue.id, entry.number,
-                    age_ms(*entry.order), std::exchange(entry.was_offered, true),
-                    entry.order->occasion.follows_loss, entry.order->occasion.is_for_put,
-                    entry.order->occasion.is_chained, entry.order->is_handover, entry.order->resort,
-                    entry.order->occasion.call});
   }
 }
 

@@ -10,9 +10,9 @@
 // while another queue has none, it is withdrawn, and its queue goes to the back of the line. The
 // lasting ones keep their places at the destination, so that their waits end.
 //
-// An offer moves no payload. The destination answers it with grants when it has room, and the
-// Sender shares the link among destinations. So nothing here is touched for each block, a finished
-// push leaves at once, and the length of a queue costs nothing.
+// The destination answers an offer with grants when it has room, unless it has given Credits, and
+// the Sender shares the link among destinations. So nothing here is touched for each block, a
+// finished push leaves at once, and the length of a queue costs nothing.
 //
 // A long push enters its queue in steps. Later pushes to that destination enter behind it.
 #pragma once
@@ -33,6 +33,8 @@
 #include "wire/peer_messages.h"
 
 namespace plasmid {
+
+class Sender;
 
 // The objects of one call.
 struct PushOrder {
@@ -87,8 +89,13 @@ struct PushOrder {
 class PushQueues {
  public:
   PushQueues(const Context& context, Peers& peers, Detector& detector, Lateness& lateness,
-             const Store& store)
-      : context_(context), peers_(peers), detector_(detector), lateness_(lateness), store_(store) {}
+             const Store& store, Sender& sender)
+      : context_(context),
+        peers_(peers),
+        detector_(detector),
+        lateness_(lateness),
+        store_(store),
+        sender_(sender) {}
 
   // REQUIRES: at least one item.
   void start(const std::shared_ptr<PushOrder>& order);
@@ -215,6 +222,8 @@ class PushQueues {
   Map<ObjectId, Queue*> scatters_to(PeerId peer) const;
   void enter(const std::shared_ptr<PushOrder>& order);
   void enter_some();
+  // These two are in offers.cc.
+  std::uint32_t plan_offers(const Queue& queue) const;
   void offer_more(Queue& queue);
   void serve_starved(Destination& to);
   void give_up_turn(Queue& queue);
@@ -254,6 +263,7 @@ class PushQueues {
   Detector& detector_;
   Lateness& lateness_;
   const Store& store_;
+  Sender& sender_;
   std::uint64_t abandoned_bytes_ = 0;
   StableMap<PeerId, Destination> destinations_;
   std::uint64_t last_queue_id_ = 0;

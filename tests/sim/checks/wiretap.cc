@@ -24,6 +24,7 @@ void Wiretap::on_frame(const End& end, const wire::FrameWriter::Unsent& frame,
     ++sent_[message->kind];
     if (run_.prints_trace()) run_.note("n{} > n{} {}", end.node, end.far_node, describe(*message));
     if (keeps_books) on_message(end, *message);
+    if (keeps_books) on_credit_message(end, *message);
   }
   if (!keeps_books) return;
 
@@ -65,16 +66,43 @@ void Wiretap::on_message(const End& end, const wire::Message& message) {
   }
 }
 
+// Credit counts as in flight for as long as its sender may spend it.
+void Wiretap::on_credit_message(const End& end, const wire::Message& message) {
+  const std::uint64_t position = books_of(end.socket).written;
+  auto& coming = books_of(end.socket ^ 1).coming;
+  if (const auto credit = message.as<wire::Credit>()) {
+    coming.push_back(
+        {.kind = Arrival::Kind::kCredit, .position = position, .charge = credit->bytes});
+    charge(end, credit->bytes);
+  } else if (const auto said = message.as<wire::Credited>()) {
+    spend_credit(end, said->returned);
+    coming.push_back(
+        {.kind = Arrival::Kind::kCreditReturned, .position = position, .charge = said->returned});
+  } else if (const auto offer = message.as<wire::Offer>();
+             offer && offer->held == wire::Offer::kWithBytes) {
+    spend_credit(end, wire::credit_for(offer->ref.size));
+    books_of(end.socket)
+        .unasked.push_back({offer->ref.id, 0, static_cast<std::uint32_t>(offer->ref.size)});
+  }
+}
+
+void Wiretap::spend_credit(const End& end, std::uint64_t bytes) {
+  std::uint64_t& credit = books_of(end.socket).credit;
+  if (bytes > credit)
+    run_.violate("4a granted", "n{} overdraws its credit at n{}", end.node, end.far_node);
+  credit -= std::min(bytes, credit);
+}
+
 void Wiretap::on_piece(const End& end, const wire::Piece& piece, Bytes payload) {
   Books& books = books_of(end.socket);
-  const auto answered = std::ranges::next(
-      books.to_answer.begin(), static_cast<std::ptrdiff_t>(piece.overtakes), books.to_answer.end());
-  if (answered == books.to_answer.end() ||
-      (!piece.is_missing() && piece.length != answered->length)) {
+  auto& open = piece.is_unasked != 0 ? books.unasked : books.to_answer;
+  const auto answered =
+      std::ranges::next(open.begin(), static_cast<std::ptrdiff_t>(piece.overtakes), open.end());
+  if (answered == open.end() || (!piece.is_missing() && piece.length != answered->length)) {
     return run_.violate("4a granted", "n{} sends n{} what was not granted", end.node, end.far_node);
   }
   const wire::Grant grant = *answered;
-  books.to_answer.erase(answered);
+  open.erase(answered);
   if (piece.overtakes > 0 && grant.express == 0) {
     run_.violate("4a granted", "n{} answers n{} out of turn", end.node, end.far_node);
   }
@@ -85,7 +113,14 @@ void Wiretap::on_piece(const End& end, const wire::Piece& piece, Bytes payload) 
   }
   books.written += payload.size();
   const auto kind = piece.is_missing() ? Arrival::Kind::kMissing : Arrival::Kind::kPiece;
-  const Arrival arrival{kind, books.written, grant, 0, payload, {}, piece.needs_ack == 0};
+  const Arrival arrival{kind,
+                        books.written,
+                        grant,
+                        0,
+                        payload,
+                        {},
+                        piece.needs_ack == 0,
+                        piece.is_unasked != 0 ? wire::credit_for(grant.length) : grant.length};
   books_of(end.socket ^ 1).coming.push_back(arrival);
   if (piece.is_missing()) return;
   charge(end, piece.length);
@@ -125,6 +160,9 @@ void Wiretap::on_arrival(const End& end, const Arrival& arrival) {
   switch (arrival.kind) {
     case Arrival::Kind::kGrant:
       return books.to_answer.push_back(arrival.grant);
+    case Arrival::Kind::kCredit:
+      books.credit += arrival.charge;
+      return;
     case Arrival::Kind::kAck:
       for (std::uint64_t i = 0; i < arrival.pieces && !books.unacknowledged.empty(); ++i) {
         charge(end, -std::int64_t{books.unacknowledged.front().first});
@@ -140,7 +178,8 @@ void Wiretap::on_arrival(const End& end, const Arrival& arrival) {
       on_landed(end, arrival);
       [[fallthrough]];
     case Arrival::Kind::kMissing:
-      return charge(end, -std::int64_t{arrival.grant.length});
+    case Arrival::Kind::kCreditReturned:
+      return charge(end, -static_cast<std::int64_t>(arrival.charge));
   }
 }
 

@@ -1,6 +1,6 @@
-// Reads every frame as it is written, and keeps its own books: no payload without a grant, none
-// over the budget (4a), and none but the object's own bytes, right up to when they are read (1b).
-// In an experiment it only counts messages.
+// Reads every frame as it is written, and keeps its own books: no payload without a grant or
+// credit, none over the budget (4a), and none but the object's own bytes, right up to when they are
+// read (1b). In an experiment it only counts messages.
 #pragma once
 
 #include <cstdint>
@@ -47,7 +47,15 @@ class Wiretap {
  private:
   // Something that takes effect when the stream has been read up to `position`.
   struct Arrival {
-    enum class Kind : std::uint8_t { kGrant, kAck, kPiece, kMissing, kOwnersAnswer };
+    enum class Kind : std::uint8_t {
+      kGrant,
+      kCredit,
+      kCreditReturned,
+      kAck,
+      kPiece,
+      kMissing,
+      kOwnersAnswer
+    };
 
     Kind kind;
     std::uint64_t position;
@@ -56,6 +64,7 @@ class Wiretap {
     Bytes payload{};  // In the sender's store.
     OwnerId owner{};
     bool is_copied = false;
+    std::uint64_t charge = 0;  // To the node at which it arrives.
   };
 
   struct Books {
@@ -65,6 +74,8 @@ class Wiretap {
     bool is_closed = false;
     std::list<Arrival> coming;
     std::list<wire::Grant> to_answer;
+    std::list<wire::Grant> unasked;
+    std::uint64_t credit = 0;
     // With each, the bytes of the copied pieces before it, for which its Ack stands too.
     std::list<std::pair<std::uint32_t, std::uint64_t>> unacknowledged;
     std::uint64_t copied = 0;     // The bytes of all pieces that need no Ack,
@@ -74,6 +85,8 @@ class Wiretap {
 
   Books& books_of(std::uint64_t socket);
   void on_message(const End& end, const wire::Message& message);
+  void on_credit_message(const End& end, const wire::Message& message);
+  void spend_credit(const End& end, std::uint64_t bytes);
   void on_piece(const End& end, const wire::Piece& piece, Bytes payload);
   void on_arrival(const End& end, const Arrival& arrival);
   void note_delivered(const End& end, std::uint64_t copied);

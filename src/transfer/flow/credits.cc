@@ -1,0 +1,82 @@
+#include "transfer/flow/credits.h"
+
+namespace plasmid {
+namespace {
+
+// Credit for less than a whole batch spares no frame. So with many senders, some get none.
+constexpr std::uint64_t kLeastCredit = 128 * kKiB;
+
+}  // namespace
+
+Credits::Account::~Account() { release(lent_); }
+
+void Credits::Account::release(std::uint64_t bytes) {
+  lent_ -= bytes;
+  all_.budget_.set_lent(all_.budget_.lent() - bytes);
+  if (lent_ > 0 || !is_linked()) return;
+  unlink();
+  --all_.count_;
+}
+
+bool Credits::Account::spend(std::uint64_t size) {
+  if (wire::credit_for(size) > unspent_) return false;
+  unspent_ -= wire::credit_for(size);
+  return true;
+}
+
+bool Credits::Account::on_credited(const wire::Credited& said) {
+  if (said.returned > unspent_) return false;
+  unspent_ -= said.returned;
+  release(said.returned);
+  heard_at_ = std::min(Time(Duration(std::max<std::int64_t>(said.sent, 0))), all_.context_.now);
+  return true;
+}
+
+void Credits::Account::note_lack(std::uint64_t size) {
+  wanted_ =
+      std::min(wanted_ + wire::credit_for(std::min(size, wire::kMostCredit)), wire::kMostCredit);
+}
+
+// Even no more bytes are news, since they date the leases of the next pieces.
+void Credits::Account::top_up() {
+  if (wanted_ == 0) return;
+  const std::uint64_t fair = all_.pool() / (all_.count_ + 1);
+  const std::uint64_t whole = std::max(std::min(wanted_, fair), kLeastCredit);
+  std::uint64_t more = whole - std::min(whole, lent_);
+  if (!all_.can_lend(more)) {
+    all_.recall_one();
+    more = 0;
+  }
+  if (lent_ + more == 0) return;
+  if (!is_linked()) ++all_.count_;
+  unlink();
+  all_.accounts_.push_back(*this);
+  used_at_ = all_.context_.now;
+  lent_ += more;
+  unspent_ += more;
+  all_.budget_.set_lent(all_.budget_.lent() + more);
+  all_.peers_.send_with_next(
+      peer_, wire::Credit{used_at_.time_since_epoch().count(), static_cast<std::uint32_t>(more)});
+}
+
+std::uint64_t Credits::pool() const {
+  return (budget_.half() - std::min(budget_.half(), Budget::kSmallest / 2)) / 2;
+}
+
+bool Credits::can_lend(std::uint64_t bytes) const {
+  return budget_.lent() + bytes <= pool() &&
+         budget_.leaves_room_for_block(Direction::kReceiving, bytes);
+}
+
+// A recall costs two frames, so senders that take turns must not cause one each time.
+void Credits::recall_one() {
+  if (accounts_.empty() || context_.now - accounts_.front().used_at_ < context_.settings.timeout)
+    return;
+  Account& idle = take_front(accounts_);
+  accounts_.push_back(idle);
+  idle.used_at_ = context_.now;
+  idle.wanted_ = 0;
+  peers_.send(idle.peer_, wire::Credit{context_.now.time_since_epoch().count(), 0, 1});
+}
+
+}  // namespace plasmid
