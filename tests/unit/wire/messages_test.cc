@@ -52,6 +52,8 @@ const Table kOfNodes{
     {24, {8, 0}},    // Stripe
     {25, {8, 0}},    // EndStripes
     {27, {8, 0}},    // GrantLimit
+    {720, {16, 0}},  // Credit
+    {721, {16, 0}},  // Credited
     {28, {0, 0}},    // DialBack
     {30, {16, 0}},   // OwnerSilent
     {200, {0, 0}},   // Observe
