@@ -61,8 +61,8 @@ class CopiedPieces {
     distrusted_until_[peer] = context_.now + (2 * context_.settings.timeout);
   }
   bool trusts(PeerId peer) const {
-    const Time* until = distrusted_until_.empty() ? nullptr : find_in(distrusted_until_, peer);
-    return until == nullptr || *until <= context_.now;
+    const auto until = distrusted_until_.find(peer);
+    return until == distrusted_until_.end() || until->second <= context_.now;
   }
 
   void flush();

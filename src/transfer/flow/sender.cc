@@ -20,11 +20,6 @@ constexpr std::uint64_t kCostOfRepair = 32;
 constexpr std::size_t kPingedAtOnce = 8;
 constexpr Duration kBeforeFirstPings = std::chrono::milliseconds(10);
 
-// As the `unit` of a grant, which is otherwise of no use here: it stands for an offer with bytes.
-constexpr std::uint32_t kUnasked = UINT32_MAX;
-// A lease that is older than this when it lands would soon have every reader ask the owner.
-constexpr Ticks kCreditIsRecentFor = 6;
-
 bool can_serve(const Copy* copy, const wire::Grant& grant) {
   if (copy == nullptr || !copy->has(grant.block)) return false;
   const std::uint64_t length = copy->extent_of(grant.block).length;
@@ -79,34 +74,6 @@ bool Sender::on_grant(PeerId link, const wire::Grant& grant, bool is_destination
   turns_.join(outlet);
   if (shared_queue_.is_full() && last_sent_ + kBeforeFirstPings <= context_.now) ping(outlet);
   return true;
-}
-
-void Sender::on_credit(PeerId peer, const wire::Credit& credit) {
-  Outlet& outlet = find_or_make(outlets_, peer, *this, peer);
-  outlet.standing_credit += credit.bytes;
-  outlet.credited_at = context_.now;
-  outlet.unsent_echo = wire::Credited{credit.sent};
-  if (credit.is_recall != 0)
-    peers_.send(peer, wire::Credited{credit.sent, std::exchange(outlet.standing_credit, 0)});
-}
-
-std::uint32_t Sender::plan_offers(PeerId peer, std::uint64_t credit, bool have_leases) const {
-  if (peer == kSelf || !copied_.trusts(peer)) return wire::Offer::kHeld;
-  const Outlet* outlet = find_stable(outlets_, peer);
-  if (outlet == nullptr || outlet->standing_credit < credit) return wire::Offer::kLacksCredit;
-  const bool is_stale = context_.now - outlet->credited_at > context_.length_of(kCreditIsRecentFor);
-  return have_leases && is_stale ? wire::Offer::kHeld : wire::Offer::kWithBytes;
-}
-
-void Sender::offer_with_bytes(PeerId peer, const wire::Offer& offer) {
-  Outlet& outlet = *outlets_.at(peer);
-  outlet.standing_credit -= wire::credit_for(offer.ref.size);
-  if (const auto echo = std::exchange(outlet.unsent_echo, {})) peers_.send_with_next(peer, *echo);
-  peers_.send_with_next(peer, offer);
-  const auto length = static_cast<std::uint32_t>(offer.ref.size);
-  outlet.grants.push_back({.object = offer.ref.id, .block = 0, .length = length, .unit = kUnasked});
-  ++outlet.unasked_grants;
-  turns_.join(outlet);
 }
 
 // A grant waits in this node's heap, and cannot be refused. So all peers that have read from here

@@ -114,6 +114,9 @@ class Sender final : private Server {
   std::uint64_t sent_bytes() const { return sent_bytes_; }
 
  private:
+  // As the `unit` of a grant, which is otherwise of no use here: it stands for an offer with bytes.
+  static constexpr std::uint32_t kUnasked = UINT32_MAX;
+
   // The kernel sends from the store's own pages, and on one machine the peer reads from them. So
   // they stay pinned until the peer itself acknowledges; TCP's word is not enough. The exception is
   // CopiedPieces.
