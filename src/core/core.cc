@@ -77,9 +77,13 @@ bool Core::on_peer_message(PeerId link, const wire::Message& message) {
   if (is_catalog_link(link)) return uplink_->on_message(link, message);
   const PeerId peer = peer_at(link);
   if (const auto grant = message.as<wire::Grant>()) {
-    // A stripe's piece may arrive though the usual link's messages never do.
-    transfer_.roster().shares().describe_to(peer, grant->object.owner);
-    if (is_stripe_out(link)) transfer_.roster().shares().describe_to(link, grant->object.owner);
+    Shares& shares = transfer_.roster().shares();
+    const Share* share = shares.find(grant->object.owner);
+    if (share != nullptr && ((grant->marks & wire::Grant::kKnowsJob) == 0 || share->has_ended)) {
+      // A stripe's piece may arrive though the usual link's messages never do.
+      shares.describe_to(peer, share->id);
+      if (is_stripe_out(link)) shares.describe_to(link, share->id);
+    }
   }
   if (is_stripe(link) && !is_stripe_out(link) && message.kind == wire::Describe::kKind)
     return jobs_->on_peer_message(peer, message).value_or(false);

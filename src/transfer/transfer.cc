@@ -22,7 +22,7 @@ Transfer::Transfer(Context& context, const Memory& memory, Links& links)
       leases_(context, peers_, roster_, detector_, store_),
       promotion_gate_(context, peers_, roster_, detector_, store_, memory.admission, leases_),
       spill_buffers_(context, memory.bytes, store_, memory.spill_file, leases_),
-      receiver_(context, peers_, detector_, budget_),
+      receiver_(context, peers_, detector_, roster_.shares(), budget_),
       sender_(context, peers_, detector_, budget_, memory.heap, store_, memory.admission, leases_,
               spill_buffers_),
       uploads_(context, peers_, detector_, store_, sender_),

@@ -88,14 +88,20 @@ struct Slicing {
 // "Send me this block; it has a place." Each is answered by one Piece, in order unless express.
 struct Grant {
   static constexpr std::uint32_t kKind = 3;
+  // Bits of `marks`.
+  static constexpr std::uint8_t kYields = 1;    // It is for a repair, which no call waits for.
+  static constexpr std::uint8_t kKnowsJob = 2;  // The reader needs no Describe of the share.
+
+  bool yields() const { return (marks & kYields) != 0; }
+
   ObjectId object;
   std::uint32_t block;
   std::uint32_t length;
   std::uint8_t express = 0;    // It is all that a reader waits for, so it need not wait its turn.
   std::uint8_t referable = 0;  // A Referral will do.
   std::uint8_t stripe = 0;     // That it travels on, as will its piece. Zero is the usual link.
-  std::uint8_t yields = 0;     // It is for a repair, which no call waits for.
-  std::uint32_t unit = 0;      // The block's number in the swarm, if there is one.
+  std::uint8_t marks = 0;
+  std::uint32_t unit = 0;  // The block's number in the swarm, if there is one.
   SwarmKey swarm{};
   Slicing slice{};
 };

@@ -2,6 +2,7 @@
 
 #include <ranges>
 
+#include "ownership/holder/shares.h"
 #include "wire/peer_messages.h"
 
 namespace plasmid {
@@ -23,10 +24,12 @@ constexpr std::uint64_t kThinExchange = 64 * kKiB;
 
 }  // namespace
 
-Receiver::Receiver(const Context& context, Peers& peers, Detector& detector, Budget& budget)
+Receiver::Receiver(const Context& context, Peers& peers, Detector& detector, const Shares& shares,
+                   Budget& budget)
     : context_(context),
       peers_(peers),
       detector_(detector),
+      shares_(shares),
       budget_(budget),
       credits_(context, peers, budget),
       congestion_(context, peers.links()),
@@ -334,6 +337,8 @@ void Receiver::grant(Queue& queue, Want& want, const Range& range, Window& windo
   const std::uint8_t stripe = stripe_for(inlet, want, range);
   auto granted = open_grant(queue, &want, range, opens_exchange ? window.cost_of_exchange() : 0);
   granted->stripe = stripe;
+  if (const Share* share = shares_.find(range.object.owner); share && share->is_described())
+    granted->marks |= wire::Grant::kKnowsJob;
   if (want.lane_ == Lane::kLoneReads) window.note_lone_read();
   if (want.lane_ == Lane::kSmallReads || want.lane_ == Lane::kLargeReads) {
     read_at_ = context_.now;

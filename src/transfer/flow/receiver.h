@@ -17,7 +17,8 @@ namespace plasmid {
 
 class Receiver {
  public:
-  Receiver(const Context& context, Peers& peers, Detector& detector, Budget& budget);
+  Receiver(const Context& context, Peers& peers, Detector& detector, const Shares& shares,
+           Budget& budget);
 
   void queue(Want& want);
   // From grant to landing, lately, for the peer and lane of this want. Zero if none has landed.
@@ -122,6 +123,7 @@ class Receiver {
   const Context& context_;
   Peers& peers_;
   Detector& detector_;
+  const Shares& shares_;
   const Budget& budget_;
   Credits credits_;
   CongestionWindow congestion_;

@@ -45,7 +45,7 @@ void Sender::Outlet::pop_grant() {
   do {
     if (grants.front().stripe != 0) --striped_grants;
     if (grants.front().unit == kUnasked) --unasked_grants;
-    if (grants.front().yields != 0) --yielding_grants;
+    if (grants.front().yields()) --yielding_grants;
     grants.pop_front();
     spilled.advance();
   } while (!grants.empty() && !has(grants.front().stripe));
@@ -63,10 +63,9 @@ bool Sender::on_grant(PeerId link, const wire::Grant& grant, bool is_destination
   if (outlet.grants.size() - void_grants - outlet.unasked_grants == wire::kMostGrants) return false;
   share_out_grants(outlet);
   if (grant.express != 0 && link == peer && send_express(outlet, grant)) return true;
-  const bool ends_yielding =
-      grant.yields == 0 && outlet.yielding_grants > 0 && outlet.only_yields();
+  const bool ends_yielding = !grant.yields() && outlet.yielding_grants > 0 && outlet.only_yields();
   if (ends_yielding) outlet.credit = std::max<std::int64_t>(outlet.credit, 0);
-  if (grant.yields != 0) ++outlet.yielding_grants;
+  if (grant.yields()) ++outlet.yielding_grants;
   outlet.grants.emplace_back(grant).unit = 0;
   if (link != peer) ++outlet.striped_grants;
   if (is_destination) leads_.join(peer);
@@ -159,7 +158,7 @@ std::uint64_t Sender::sum_of_slice(const wire::Grant& grant, const Copy& copy,
 // which needs an Ack has it for free.
 bool Sender::needs_ack(const Outlet& outlet, const wire::Grant& grant, const Copy& copy) const {
   return !outlet.unacknowledged.empty() || grant.stripe != 0 || grant.swarm != wire::SwarmKey{} ||
-         grant.yields != 0 || outlet.is_destination || !copy.is_in_memory() ||
+         grant.yields() || outlet.is_destination || !copy.is_in_memory() ||
          grant.length >= peers_.links().copies_below() ||
          outlet.copied.bytes() >= outlet.queue_limit.limit() ||
          !shared_queue_.stays_short(grant.length, window_.size()) ||

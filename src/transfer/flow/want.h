@@ -57,7 +57,7 @@ struct Granted : ListHook<Granted>, wire::Grant {
                     .length = static_cast<std::uint32_t>(range.place.length),
                     .express = static_cast<std::uint8_t>(in == Lane::kLoneReads),
                     .referable = static_cast<std::uint8_t>(range.is_referable),
-                    .yields = static_cast<std::uint8_t>(in == Lane::kRepairs),
+                    .marks = in == Lane::kRepairs ? kYields : std::uint8_t{},
                     .unit = range.unit,
                     .swarm = range.swarm,
                     .slice = range.slice},

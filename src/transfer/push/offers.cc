@@ -24,6 +24,10 @@ bool is_new_there(const PushOrder& order) {
 std::uint32_t PushQueues::plan_offers(const Queue& queue) const {
   if (queue.waiting.empty() || queue.waiting.size() * wire::credit_for(0) > wire::kMostCredit)
     return wire::Offer::kHeld;
+  const Ref& first = queue.waiting.front().item().ref;
+  // A put's own node still has it staged.
+  if (queue.key.keep != wire::Keep::kScattered && first.owner_node == peers_.address(queue.to.peer))
+    return wire::Offer::kHeld;
   std::uint64_t credit = 0;
   for (const Entry& entry : queue.waiting) {
     const std::uint64_t size = entry.item().ref.size;
@@ -33,7 +37,7 @@ std::uint32_t PushQueues::plan_offers(const Queue& queue) const {
       return wire::Offer::kHeld;
     }
   }
-  return sender_.plan_offers(queue.to.peer, credit, !queue.waiting.front().item().ref.is_of_job());
+  return sender_.plan_offers(queue.to.peer, credit, !first.is_of_job());
 }
 
 // A queue takes at most half of the offers that the others leave, so those that are stuck leave
