@@ -40,8 +40,14 @@ void HolderChoice::assign(Object& object, std::uint32_t holder) {
 // The second takes the holder that has more left. An exchange that another gather has open breaks a
 // tie.
 void HolderChoice::cover() {
+  for (Holder& holder : holders_) holder.is_well = transfer_.fetcher().is_well(holder.peer);
   for (Object& object : objects_) {
-    if (holders_[object.home].bytes_at_home >= kWorthAnExchange) object.second = object.home;
+    const Holder& home = holders_[object.home];
+    if (home.bytes_at_home >= kWorthAnExchange || !holders_[object.second].is_well) {
+      object.second = object.home;
+    } else if (!home.is_well) {
+      object.home = object.second;
+    }
     if (object.second == object.home) {
       holders_[object.home].is_asked = true;
     } else {

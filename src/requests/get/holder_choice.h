@@ -19,6 +19,7 @@ class HolderChoice {
     std::uint32_t open = 0;  // Objects that it holds, and for which none is chosen yet.
     std::uint64_t bytes_at_home = 0;
     bool is_asked = false;
+    bool is_well = false;
   };
 
   HolderChoice(Transfer& transfer, std::size_t objects) : transfer_(transfer) {

@@ -167,12 +167,13 @@ bool Fetcher::is_healthy_for(const Fetch& fetch, PeerId peer) const {
                               !swarm->has_awaited(peer, context_.now - kAnswerWithin));
 }
 
+bool Fetcher::is_well(PeerId peer) const {
+  const membership::Member* member = searches_.roster.view().find(peers_.address(peer));
+  return is_healthy(peer) && (member == nullptr || member->state() == membership::State::kUp);
+}
+
 // Going straight to the second holder spares a search, and a dial to a home that may be dead.
 PeerId Fetcher::first_holder(const Ref& ref, PeerId home) {
-  const auto is_well = [this](PeerId peer) {
-    const membership::Member* member = searches_.roster.view().find(peers_.address(peer));
-    return is_healthy(peer) && (member == nullptr || member->state() == membership::State::kUp);
-  };
   if (!ref.has_second() || is_well(home)) return home;
   const PeerId second = searches_.second_holder_of(ref);
   const bool is_better = second != kSelf && detector_.is_absent(home) && is_healthy(second);

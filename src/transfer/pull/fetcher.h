@@ -98,6 +98,8 @@ class Fetcher {
 
   bool is_downloading(const ObjectId& id);
   PeerId second_holder_of(const Ref& ref) { return searches_.second_holder_of(ref); }
+  // Nothing speaks against the peer, here or in the view.
+  bool is_well(PeerId peer) const;
   bool is_searching() const { return searches_.pursued_at >= context_.now - context_.length_of(1); }
   void on_freed(const ObjectId& id);
   // Checks a block that has landed once more, and fetches it again if it has gone bad.
