@@ -32,6 +32,17 @@ Of the 4 s, 2 are the wait before a takeover, and 0.75 the new leader's [wait fo
 
 An independent tester (a model), on shared cores, saw no wrong answer in 10,400 rounds, and no call fail for a lost machine. But its slowest call took 7.9 s. When one machine was cut from the other two, and nodes still reached all three, a takeover took 7 s and three calls raised. So the goal is met only narrowly, and not for that partition.
 
+### Repeating late requests gained nothing
+etcd drops a request that meets its election, and the client waits a second for each member in turn. We took that for the cause of the slow takeovers, and had a late request repeated at the next member every 0.25 s, with the first answer counting (2b6cc30f).
+This is the longest call of three clients in three losses of each kind, with the machines on two cores that had priority over all other work. No call failed.
+
+| Seconds | Paused | Cut off | Cut from the other two alone |
+|---|--:|--:|--:|
+| One member after another | 4.0 to 4.4 | 4.0 to 4.5 | 3.9 to 4.7 |
+| Repeated requests | 4.0 to 5.0 | 4.2 to 4.8 | 4.1 to 5.0 |
+
+So we removed it again. The slow cases did not recur on cores that were not starved, in that partition either. That points to starvation, and does not prove it.
+
 ## What it costs
 - Each batch of reads is a round trip to etcd, and an idle leader writes twice a second.
 - The leader keeps the rows in memory a second time, and a takeover reads all of them.

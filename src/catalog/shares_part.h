@@ -100,6 +100,7 @@ class SharesPart final : public Part {
   void unfollow(const Call& call, std::span<const OwnerId> shares);
   bool answer(const Call& call, const wire::In<wire::AskUnfreed>& ask);
   void ask_for_recount(OwnerId id);
+  std::vector<wire::UnkeptShare> unkept() const;
   void tell_abandoned(const Call& call);
   void tell_companions(const Call& call, std::uint64_t life);
   void tell_totals(const Call& call);

@@ -157,6 +157,28 @@ void SharesPart::tell_companions(const Call& call, std::uint64_t life) {
   host_.reply(call, wire::SilentWriters{}, writers);
 }
 
+// Those of silent stewards come first. An heir that runs may have resigned, as when the founder's
+// name is back, and no holder tells the next one of a share that has no copy left.
+std::vector<wire::UnkeptShare> SharesPart::unkept() const {
+  std::vector<wire::UnkeptShare> found;
+  for (const bool is_heard : {false, true}) {
+    for (const auto& [steward, ids] : by_steward_) {
+      if (hears(steward) != is_heard) continue;
+      const SessionId* session = is_heard ? host_.session_of(steward) : nullptr;
+      for (const OwnerId id : ids) {
+        const Share& share = shares_.at(id);
+        if (is_heard && (share.founder == steward || session == nullptr ||
+                         std::ranges::count(share.followers, *session) > 0)) {
+          continue;
+        }
+        if (found.size() == wire::kMostShareRuns) return found;
+        found.push_back({{id, share.node, RefKind::kOfJob}, share.numbers.live()});
+      }
+    }
+  }
+  return found;
+}
+
 // A doubt is worth another roll call once one of the missing is back.
 void SharesPart::tell_abandoned(const Call& call) {
   std::vector<wire::Writer> writers;
@@ -169,17 +191,9 @@ void SharesPart::tell_abandoned(const Call& call) {
       writers.push_back({incarnation, writer.term, writer.node});
     }
   }
-  std::vector<wire::UnkeptShare> unkept;
-  for (const auto& [steward, ids] : by_steward_) {
-    if (hears(steward)) continue;
-    for (const OwnerId id : ids | std::views::take(wire::kMostShareRuns - unkept.size())) {
-      const Share& share = shares_.at(id);
-      unkept.push_back({{id, share.node, RefKind::kOfJob}, share.numbers.live()});
-    }
-  }
   Buffer reply;
   wire::append(reply, wire::SilentWriters{}, writers);
-  wire::append(reply, wire::Unkept{}, unkept);
+  wire::append(reply, wire::Unkept{}, unkept());
   host_.send(call.session, call.tag, reply);
 }
 

@@ -48,14 +48,15 @@ Homes homes_by_key(std::span<const Ref> refs) {
 // A put that no member has described may have been freed, or be new, or have moved meanwhile.
 Result<> seek(Session& session, Homes& unseen, InfoByKey& by_key, Deadline& deadline, Time began) {
   constexpr int kMostTries = 2;
-  for (int tries = 0; !unseen.empty(); ++tries) {
+  for (int tries = 0; !unseen.empty();) {
     const Result<JobListing> saved = list_job(session, wire::kDatasetJob, deadline, true);
     if (!saved) return fail(saved.error());
     const Homes unfreed = homes_by_key(saved->refs);
     if (saved->is_whole())
       std::erase_if(unseen, [&](const auto& entry) { return !unfreed.contains(entry.first); });
+    // A broken connection can leave a gap in a hasty list, so only the time limits those tries.
     const bool is_late = os::now() - began > ticks_length(session.timeout(), kGiveUpAfter);
-    if (unseen.empty() || tries == kMostTries || is_late) break;
+    if (unseen.empty() || is_late || (!saved->gap && tries++ == kMostTries)) break;
     InfoByKey again;
     Call call(session);
     call.send(wire::ListDatasets{.is_hasty = 1});

@@ -6,7 +6,7 @@ import time
 import pytest
 
 import plasmid
-from support import KIB, MIB, measures_memory, wait_until
+from support import KIB, MIB, measures_memory, total_of, wait_until
 
 
 @pytest.mark.soak
@@ -122,3 +122,17 @@ def test_crashes_ten_timeouts_apart_lose_nothing_of_many_jobs_in_small_heaps():
                 time.sleep(timeouts * options["timeout"])
             cluster.nodes[2].kill()
             assert all(any(store.contains(ref) for store in stores[3:]) for ref in refs)
+
+
+def test_lost_objects_are_still_counted_once_their_founder_is_back_empty(start_cluster):
+    cluster = start_cluster(3, timeout=2)
+    job = cluster.connect(0).job("sample", copies=1, detached=True)
+    cluster.connect(2).put_many([b"GATTACA"] * 20, job=job)
+    stores = [cluster.connect(index) for index in range(2)]
+    assert len(stores[0].refs(job)) == 20
+    cluster.nodes[2].kill()
+    wait_until(lambda: total_of("objects_lost", stores) == 20, "an heir counts them")
+    cluster.nodes[2].restart()
+    founder = cluster.connect(2)
+    wait_until(lambda: founder.stats()["objects_lost"] == 20, "the next steward counts them")
+    wait_until(lambda: total_of("objects_lost", stores) == 0, "only that one does")
