@@ -15,6 +15,9 @@ until a steward has seen their copies, and again once any member has gone. In th
 
 The new test then found the opposite fault, with any heap: `objects_lost` stayed up after `end_job`. An heir of a share with no copy left had met nobody who could name its job, and so heard of no end. The catalog now tells it.
 
+An independent tester (a model) then found two more. Once the dead founder's name was back, its shares went to a node that nobody told of them, since the catalog still heard the old heir. Their lost objects were then counted nowhere.
+The catalog now names every inherited share whose last steward does not follow it. And an heir that repairs in windows never sent its counts, so `jobs()` kept old ones. It now sends the sums of each whole pass.
+
 **Considered.** Counting a dead steward's shares as short in the catalog's totals too. Every drain would then raise a brief false alarm, so `jobs()` still lags.
 
 **Test.** `test_full_heaps_count_every_object_that_lacks_a_copy`.

@@ -28,7 +28,8 @@ class Roll {
   void recount(PeerId node);
 
   // Every member that is present has reported all its copies, and all have been recorded.
-  bool is_complete() const { return uncounted_.empty() && unrecorded_.empty() && knows_members(); }
+  bool is_complete() const { return have_all_answered() && unrecorded_.empty(); }
+  bool have_all_answered() const { return uncounted_.empty() && knows_members(); }
   bool has_counted(PeerId node) const;
   // The census is still getting somewhere, so a repair now might be needless.
   bool is_counting() const {

@@ -60,6 +60,7 @@ bool Steward::keep_what_fits(std::vector<wire::Holding>& holdings) {
   const auto use = window_.is_all() ? HeapBudget::Use::kSaving : HeapBudget::Use::kReading;
   if (bytes == 0 || take_heap(bytes, use)) return outside == 0;
   std::erase_if(holdings, is_new);
+  earlier_.is_whole = false;
   must_pass_again_ = !is_founder_;
   return false;
 }
@@ -142,20 +143,23 @@ void Steward::note_found(std::span<const wire::Holding> holdings) {
 Uncounted::Seen Steward::seen() const {
   const wire::Lacking lacking = directory_.lacking();
   const std::uint64_t unsaved = lacking.lost - unrecorded_lost_ + lacking.short_of_copies;
-  return {earlier_.saved + objects() - unsaved, earlier_.lost + lacking.lost};
+  return {earlier_.saved + objects() - unsaved, earlier_.lost + lacking.lost,
+          earlier_.objects + objects() + unrecorded_lost_, earlier_.bytes + directory_.bytes(),
+          earlier_.is_whole && roll_.have_all_answered()};
 }
 
 void Steward::report() {
   const wire::Lacking lacking = directory_.lacking();
   const wire::ShareCounts counts{directory_.objects(), directory_.bytes(),
                                  lacking.lost - unrecorded_lost_, lacking.short_of_copies};
-  if (!knows_all() || (reported_ == counts && found_.empty())) return;
-  if (!reported_ && !is_partial()) cluster_.uncounted.forget(share_.id);
+  if (!knows_all() || is_partial() || (reported_ == counts && found_.empty())) return;
+  if (!reported_) cluster_.uncounted.forget(share_.id);
   reported_ = counts;
   cluster_.tools.jobs->publisher().report(share_, counts, std::exchange(found_, {}));
 }
 
 void Steward::on_lost(std::uint64_t count) {
+  if (is_partial() && !share_.has_ended) return cluster_.uncounted.set_lost(share_.id, count);
   if (is_founder_ || !reported_) return;
   unrecorded_lost_ = count - std::min(count, reported_->lost);
   directory().set_unrecorded_lost(unrecorded_lost_, cluster_.context.now);
@@ -415,8 +419,16 @@ std::optional<wire::NumberRange> Steward::tick() {
   must_pass_again_ = must_pass_again_ || unsaved > 0;
   is_passing_ = false;
   if (beyond_ != UINT64_MAX) return window_from(beyond_);
-  if (!share_.has_ended) cluster_.uncounted.set_seen(share_.id, seen());
+  if (!share_.has_ended) report_pass();
   return std::nullopt;
+}
+
+void Steward::report_pass() {
+  const Uncounted::Seen all = seen();
+  cluster_.uncounted.set_seen(share_.id, all);
+  if (!all.is_whole) return;
+  reported_ = {all.objects, all.bytes, all.lost, all.objects - all.saved - all.lost};
+  cluster_.tools.jobs->publisher().report(share_, *reported_, {});
 }
 
 bool Steward::is_spent_after_round() {

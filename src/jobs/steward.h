@@ -44,7 +44,10 @@ class Steward : public Agenda<Steward>::Entry {
   // caller waits for them, and has those that are silent told in another way.
   void on_freed(std::span<const NumberSet::Run> runs, bool is_notice);
   // The catalog has lost its counts, or has found this many objects lost.
-  void recount() { wake().reported_.reset(); }
+  void recount() {
+    wake().reported_.reset();
+    must_pass_again_ = must_pass_again_ || (is_partial() && !is_passing_);
+  }
   void on_lost(std::uint64_t count);
   void expect_free(PeerId caller, wire::Tag tag) { open_frees_.emplace(caller, tag); }
   // For a steward that resigns. Their callers then tell the holders themselves.
@@ -93,6 +96,7 @@ class Steward : public Agenda<Steward>::Entry {
   void free_some();
   void note_found(std::span<const wire::Holding> holdings);
   void report();
+  void report_pass();
   void hint_again();
 
   Cluster& cluster_;

@@ -44,10 +44,8 @@ void Turns::hurry(OwnerId share) {
 void Turns::rest(OwnerId share, Steward& steward, bool is_due) {
   // Only in a turn does it hear that lost objects have been freed, or that their job has ended.
   Waiting& waiting = waiting_[share] = {false, steward.is_mended() && steward.seen().lost == 0};
-  if (steward.knows_all() && !steward.is_partial() && !steward.share().has_ended) {
-    cluster_.uncounted.set_objects(share, steward.objects());
+  if (steward.knows_all() && !steward.is_partial() && !steward.share().has_ended)
     cluster_.uncounted.set_seen(share, steward.seen());
-  }
   has_unmended_ = has_unmended_ || !waiting.is_mended;
   if (is_due) make_due(share, waiting);
   resign_(share);

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <map>
 #include <ranges>
+#include <utility>
 
 #include "wire/repair_messages.h"
 
@@ -16,6 +17,9 @@ class Uncounted {
   struct Seen {
     std::uint64_t saved = 0;
     std::uint64_t lost = 0;
+    std::uint64_t objects = 0;
+    std::uint64_t bytes = 0;
+    bool is_whole = true;  // Every member has reported, and all was recorded.
   };
 
   explicit Uncounted(wire::Lacking& totals) : totals_(totals) {}
@@ -24,7 +28,15 @@ class Uncounted {
     change(shares_[share], [&](Counts& counts) { counts.objects = objects; });
   }
   void set_seen(OwnerId share, const Seen& seen) {
-    change(shares_[share], [&](Counts& counts) { counts.seen = seen; });
+    change(shares_[share], [&](Counts& counts) {
+      counts.seen = seen;
+      if (seen.is_whole) counts.objects = seen.objects;
+    });
+  }
+  // The catalog also knows of the objects that no member has.
+  void set_lost(OwnerId share, std::uint64_t lost) {
+    change(shares_[share],
+           [&](Counts& counts) { counts.objects += lost - std::exchange(counts.seen.lost, lost); });
   }
   void on_member_gone() {
     for (Counts& each : std::views::values(shares_))
