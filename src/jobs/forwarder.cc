@@ -44,13 +44,19 @@ std::shared_ptr<Forwarder::Answer> Forwarder::forward(std::span<const Ref> refs)
   return answer;
 }
 
+// A shuffle's founder keeps the copy that it has staged, so that the bytes cross the network once.
+// See journal/shuffles.md.
 void Forwarder::add(const Ref& ref, const std::shared_ptr<Answer>& answer) {
   const std::uint8_t copies = copies_of(ref.id.owner);
-  Batch*& batch = filling_[copies];
+  const Share* share = cluster_.shares.find(ref.id.owner);
+  const PeerId staged_on =
+      share != nullptr && share->job.parent != JobId{} ? answer->founder : kSelf;
+  Batch*& batch = filling_[{copies, staged_on}];
   if (batch == nullptr || batch->bytes >= Partners::kBytesInTurn ||
       batch->objects.size() == kMostInBatch) {
     batch = &batches_.emplace_front();
     batch->place = batches_.begin();
+    batch->staged_on = staged_on;
     changed_.push_back(*batch);
   }
   batch->objects.push_back({ref, answer, static_cast<std::uint8_t>(copies - 1)});
@@ -139,7 +145,12 @@ void Forwarder::settle(Batch& batch, const Attempt& attempt) {
       if (object.lacking > 0) --object.lacking;
     }
   }
-  refusal ? partners_.on_refused(attempt.load, refusal) : partners_.on_stored(attempt.load);
+  if (refusal) {
+    partners_.on_refused(attempt.load, refusal);
+  } else {  // A founder was sent no bytes, so its pace says nothing of other partners'.
+    attempt.load.to == batch.staged_on ? partners_.on_needless(attempt.load)
+                                       : partners_.on_stored(attempt.load);
+  }
   if (refusal.cause == Cause::kCrowded && batch.declined < kMostDeclined) ++batch.declined;
   if (has_any) batch.holders.push_back(attempt.load.to);
 }
@@ -152,7 +163,9 @@ bool Forwarder::ask_another(Batch& batch) {
   for (const Attempt& attempt : batch.attempts) {
     if (!attempt.is_hedged) counted.push_back(attempt.load.to);
   }
-  const std::optional<Partners::Choice> choice = partners_.choose(batch.asked, counted);
+  std::optional<Partners::Choice> choice;
+  if (batch.asked.empty() && batch.staged_on != kSelf) choice = partners_.prefer(batch.staged_on);
+  if (!choice) choice = partners_.choose(batch.asked, counted);
   if (choice) start(batch, *choice);
   return choice.has_value();
 }

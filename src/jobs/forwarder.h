@@ -65,6 +65,7 @@ class Forwarder final : public Chain {
 
   // Objects of any founders, which go to the same partners.
   struct Batch : ListHook<Batch> {
+    PeerId staged_on = kSelf;  // The founder, if it is to be asked first.
     std::vector<Object> objects;
     std::uint64_t bytes = 0;
     std::list<Attempt> attempts;
@@ -91,7 +92,7 @@ class Forwarder final : public Chain {
   // A queue's answers leave in order.
   std::map<std::pair<PeerId, wire::QueueId>, std::deque<std::shared_ptr<Answer>>> lines_;
   std::list<Batch> batches_;
-  std::map<std::uint8_t, Batch*> filling_;  // By the number of copies.
+  std::map<std::pair<std::uint8_t, PeerId>, Batch*> filling_;  // By copies and `staged_on`.
   List<Batch> changed_;
   Time late_at_ = kNever;  // No attempt is late before this.
 };

@@ -81,6 +81,13 @@ std::optional<Partners::Choice> Partners::choose(std::span<const Choice> asked,
   return Choice{node, is_crowded ? wire::Keep::kIfItFits : wire::Keep::kIfRoomy};
 }
 
+std::optional<Partners::Choice> Partners::prefer(PeerId node) {
+  const wire::RosterEntry* member = cluster_.roster.ring().find(cluster_.peers.address(node));
+  if (member == nullptr || member->health != wire::Health::kUp || !is_in_new_rack(*member, {}))
+    return std::nullopt;
+  return Choice{node, wire::Keep::kIfRoomy};
+}
+
 bool Partners::was_slow(const Partner& partner) const {
   return partner.slow_until > cluster_.context.now - cluster_.context.settings.timeout;
 }

@@ -74,6 +74,14 @@ def test_a_partition_is_read_without_moving_it_where_the_shuffle_says(cluster, h
         assert store.stats()["received_bytes"] - before < 4 * KIB
 
 
+def test_a_piece_crosses_the_network_once_for_both_its_copies(start_cluster):
+    stores = connect_all(start_cluster(4, store="128MiB", timeout="10m"))
+    shuffle = stores[0].shuffle(stores[0].job("j"), "s", 1, 3, nodes=[s.node for s in stores[1:]])
+    stores[0].write_shuffle(shuffle, 0, [(partition, bytes(3 * MIB)) for partition in range(3)])
+    assert total_of("received_bytes", stores) < 10 * MIB
+    assert stores[0].stats()["store_primary_bytes"] > 9 * MIB
+
+
 def test_a_new_driver_finds_the_shuffle_and_goes_on(cluster, here, there):
     job = here.job("j", detached=True)
     made = in_parallel(*[lambda s=s: s.shuffle(job, "s", 2, 5) for s in connect_all(cluster) * 3])
