@@ -82,7 +82,8 @@ class ShuffleReader {
   ~ShuffleReader();
 
   // Waits for every producer, and gives no item after the last piece. With kObjectLost, the error's
-  // `results` names the producers to run again. After any error, the call may be repeated.
+  // `results` names the producers to run again. After any error, the call may be repeated. A
+  // timeout of zero only looks whether all have written, and then reads with no limit.
   [[nodiscard]] Result<std::optional<Item>> next(const Wait& wait = {});
   // The waiting of next(), for a caller that might have to drop its result.
   [[nodiscard]] Result<> prepare(const Wait& wait = {});

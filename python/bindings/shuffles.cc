@@ -191,8 +191,9 @@ class PieceReader {
     return nb::make_tuple(item->producer, to_memoryview(std::move(item->view)));
   }
 
-  nb::object prepare(nb::handle how) {
-    const auto call = [shared = shared_](Client& /*client*/, const Wait& wait) -> Result<> {
+  nb::object prepare(nb::handle how, bool only_looks) {
+    const auto call = [=, shared = shared_](Client& /*client*/, Wait wait) -> Result<> {
+      if (only_looks) wait.timeout = Duration::zero();
       if (!shared) return {};
       return shared->use([&](ShuffleReader& reader) { return reader.prepare(wait); });
     };
@@ -260,7 +261,7 @@ void bind_shuffles(nb::module_& module) {
       .def(nb::init<const nb::object&, nb::handle, nb::handle>(), "store"_a, "shuffle"_a.none(),
            "partition"_a.none())
       .def("take", &PieceReader::take)
-      .def("prepare", &PieceReader::prepare, "how"_a)
+      .def("prepare", &PieceReader::prepare, "how"_a, "only_looks"_a = false)
       .def("close", &PieceReader::close);
 }
 

@@ -7,6 +7,7 @@ from functools import cached_property
 from typing import TYPE_CHECKING, Any, Self
 
 from plasmid import _native
+from plasmid.errors import InvalidArgument
 from plasmid.jobs import Job
 
 if TYPE_CHECKING:
@@ -100,6 +101,15 @@ class AsyncPartition:
         self._reader.close()
 
 
+def name_text(name: str) -> str:
+    """What the native calls take."""
+    if not isinstance(name, str):
+        raise TypeError(f"a shuffle's name is a str, not {type(name).__name__}")
+    if name.encode(errors="replace").decode() != name:
+        raise InvalidArgument(f"a shuffle's name is valid Unicode, and not {name[:128]!r}")
+    return name
+
+
 def node_list(nodes: Iterable[str] | None) -> list[str]:
     """What the native calls take."""
     if isinstance(nodes, str):
@@ -139,7 +149,7 @@ class AsyncShuffles:
         nodes: Iterable[str] | None = None,
     ) -> Shuffle:
         """Finds the job's shuffle of that name, or makes it."""
-        arguments = job, name, producers, partitions, node_list(nodes)
+        arguments = job, name_text(name), producers, partitions, node_list(nodes)
         return Shuffle(*await self._ask(timeout, _native.make_shuffle, *arguments))
 
     async def write_shuffle(
@@ -166,7 +176,9 @@ class AsyncShuffles:
     ) -> AsyncPartition:
         """`async for producer, view in store.read_shuffle(shuffle, partition)`."""
         reader = _native.PieceReader(self.store, shuffle, partition)
-        return AsyncPartition(reader, lambda: self._ask(timeout, reader.prepare))
+        return AsyncPartition(
+            reader, lambda: self._ask(timeout or None, reader.prepare, timeout == 0)
+        )
 
     async def free_shuffle(self, shuffle: Shuffle, timeout: float | None = None) -> None:
         """Frees what every attempt has saved."""

@@ -9,7 +9,7 @@ from plasmid import _native, values
 from plasmid._native import Ref
 from plasmid.errors import InvalidArgument, NodeUnreachable
 from plasmid.jobs import Job, label_text, quota_bytes, to_jobs
-from plasmid.shuffles import Partition, Piece, Shuffle, batches, countdown, node_list
+from plasmid.shuffles import Partition, Piece, Shuffle, batches, countdown, name_text, node_list
 from plasmid.values.columns import read as read_columns
 
 
@@ -99,7 +99,9 @@ class Store(_native.Store):
         """
         how = _native.Blocking(self, timeout)
         return Shuffle(
-            *_native.make_shuffle(how, job, name, producers, partitions, node_list(nodes))
+            *_native.make_shuffle(
+                how, job, name_text(name), producers, partitions, node_list(nodes)
+            )
         )
 
     def write_shuffle(

@@ -75,7 +75,12 @@ class PartitionReader {
 
   Result<> prepare(const Wait& wait) {
     if (is_prepared()) return {};
-    Steps steps(client_, shuffle_, wait);
+    const bool only_looks = wait.timeout == Duration::zero();
+    const Wait unlimited{.interrupted = wait.interrupted, .before_waiting = wait.before_waiting};
+    Steps steps(client_, shuffle_, only_looks ? unlimited : wait);
+    if (const Result<> all = only_looks && !stretches_ ? steps.await_producers({}) : Result<>();
+        !all)
+      return fail_in(shuffle_, all.error());
     while (!is_prepared()) {
       const Result<> stepped = stretches_ ? read_window(steps) : find_pieces(steps);
       if (!stepped) return fail_in(shuffle_, stepped.error());

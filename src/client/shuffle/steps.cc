@@ -34,12 +34,21 @@ Result<Keyed> Steps::put_and_name(Bytes bytes, std::string_view key, const KeyTa
       [&](const Ref& ref) { return name({std::string(key), ref, tag, replaces}); });
 }
 
+Result<> Steps::await_producers(Duration most) {
+  return client_.wait_for_keys(shuffle_.job, kManifestPrefix, shuffle_.producers, wait(most))
+      .map_error([this](Error error) {
+        if (error.code == ErrorCode::kTimeout)
+          error.message = fmt::format("the timeout passed before all {} producers had written",
+                                      shuffle_.producers);
+        return error;
+      });
+}
+
 // Readers lose patience in rounds, each twice as large as the last. So few of them make the index.
 Result<Index> Steps::await_index(std::uint32_t partition) {
   auto saved = find(kIndexKey);
   if (saved && !*saved) {
-    const auto all =
-        client_.wait_for_keys(shuffle_.job, kManifestPrefix, shuffle_.producers, wait());
+    const Result<> all = await_producers();
     if (!all) return fail(all.error());
     const auto ref = client_.lookup(shuffle_.job, kIndexKey,
                                     wait(kTimeToSaveIndex * std::bit_width(partition + 1)));
@@ -77,7 +86,7 @@ Result<Index> Steps::renew_index(std::optional<Keyed> saved, bool is_saved_lost)
 }
 
 Result<> Steps::renew_index_if_complete() {
-  return client_.wait_for_keys(shuffle_.job, kManifestPrefix, shuffle_.producers, wait({}))
+  return await_producers({})
       .and_then([&] { return find(kIndexKey); })
       .and_then([&](const std::optional<Keyed>& saved) { return renew_index(saved); })
       .map([](const Index& /*index*/) {});
@@ -85,7 +94,8 @@ Result<> Steps::renew_index_if_complete() {
 
 tl::unexpected<Error> fail_in(const Shuffle& shuffle, Error error) {
   if (error.code == ErrorCode::kJobEnded) error.message = "it was freed, or its job has ended";
-  error.message = fmt::format("shuffle \"{}\": {}", shuffle.job.label, error.message);
+  error.message = fmt::format("shuffle \"{}\": {}", shuffle.job.label.substr(0, Job::kLongestLabel),
+                              error.message);
   return fail(std::move(error));
 }
 

@@ -34,6 +34,7 @@ class Steps {
   Result<Keyed> put_and_name(Bytes bytes, std::string_view key, const KeyTag& tag,
                              const ObjectId& replaces = {});
 
+  Result<> await_producers(Duration most = Duration::max());
   // Waits for every producer. Whoever commits last saves the index, and otherwise this does.
   Result<Index> await_index(std::uint32_t partition);
   // Lists the manifests, and saves them in place of `saved` unless that has the same.

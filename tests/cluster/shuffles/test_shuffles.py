@@ -105,11 +105,12 @@ def test_readers_wait_for_every_producer(here, there, background):
     shuffle = here.shuffle(here.job("j"), "s", 2, 1)
     here.write_shuffle(shuffle, 1, [(0, b"second")])
     waiting, impatient = background(read, there, shuffle, 0), there.read_shuffle(shuffle, 0, 0.2)
-    with pytest.raises(plasmid.Timeout):
-        next(impatient)
+    for pieces in (impatient, only_looking := there.read_shuffle(shuffle, 0, timeout=0)):
+        with pytest.raises(plasmid.Timeout, match="timeout passed"):
+            next(pieces)
     assert not waiting.done()
     here.write_shuffle(shuffle, 0, [(0, b"first")])
-    assert waiting.result() == [(0, b"first"), (1, b"second")]
+    assert waiting.result() == list(only_looking) == [(0, b"first"), (1, b"second")]
 
 
 def test_of_attempts_that_overlap_and_differ_one_wins_and_the_rest_leave_nothing(cluster, here):
@@ -290,6 +291,8 @@ def test_bad_input_gets_a_clear_error_and_commits_nothing(here):
             here.shuffle(job, "s", *sizes)
     with pytest.raises(plasmid.InvalidArgument, match="at most 128 bytes"):
         here.shuffle(job, "s" * 129, 1, 1)
+    with pytest.raises(plasmid.InvalidArgument, match="valid Unicode"):
+        here.shuffle(job, "\udc80", 1, 1)
     shuffle = here.shuffle(job, "s", 2, 3)
     for number in (-1, 3, 2**40):
         with pytest.raises(plasmid.InvalidArgument, match=f"{number}"):
