@@ -27,8 +27,9 @@ inline std::string key_of(std::uint32_t producer) {
   return fmt::format("{}{:07}", kManifestPrefix, producer);
 }
 
-// A pack has all the partitions, and stays with its producer.
-inline std::uint32_t groups_of(const Shuffle& /*shuffle*/) { return 1; }
+inline std::uint32_t groups_of(const Shuffle& shuffle) {
+  return static_cast<std::uint32_t>(shuffle.nodes.size());
+}
 // The most partitions in a group.
 inline std::uint32_t slots_of(const Shuffle& shuffle) {
   return ((shuffle.partitions - 1) / groups_of(shuffle)) + 1;

@@ -63,7 +63,7 @@ Result<> agree_on_layout(Client& client, Shuffle& shuffle, shuffles::Steps& step
 std::string Shuffle::to_bytes() const {
   Buffer bytes;
   extend(bytes, bytes_of(ShuffleHead{job.id, job.copies, producers, partitions,
-                                     static_cast<std::uint32_t>(nodes.size())}));
+                                     shuffles::groups_of(*this)}));
   extend(bytes, std::as_bytes(std::span(nodes)));
   extend(bytes, std::as_bytes(std::span(job.label)));
   extend(bytes, bytes_of(checksum_of(bytes)));

@@ -76,10 +76,15 @@ class Placer {
   std::vector<Address> place(std::span<const Pack* const> packs) {
     const std::vector<Address> nodes = usable_nodes();
     const Set<Address> usable(nodes.begin(), nodes.end());
+    std::uint64_t all = 0;
+    for (const auto& [node, bytes] : placed_) all += bytes;
+    for (const Pack* pack : packs) all += pack->size();
+    const std::uint64_t most =
+        std::max(session_.capacity() / 4 / shuffle_.producers, all / nodes.size() * 3 / 2);
     std::vector<Address> homes;
     for (const Pack* pack : packs) {
-      const Address& best = session_.address();
-      const bool fits = usable.contains(best) && placed_[best] < session_.capacity() / 2;
+      const Address& best = shuffle_.nodes[pack->group()];
+      const bool fits = usable.contains(best) && placed_[best] + pack->size() <= most;
       homes.push_back(fits ? best : emptiest_of(nodes));
       placed_[homes.back()] += pack->size();
     }
@@ -208,7 +213,7 @@ Result<> Attempt::write(std::span<const ShufflePiece> pieces, Steps& steps) {
     digest_[1] += hash_numbers(piece.partition, number, checksum, piece.bytes.size());
     hashed.push_back({piece, checksum});
   }
-  const std::uint64_t largest = std::clamp(capacity_ / 2, 64 * kKiB, 128 * kMiB);
+  const std::uint64_t largest = std::clamp(capacity_ / 32, 64 * kKiB, 64 * kMiB);
   const Result<> saved = save(pack_up(shuffle_, producer_, hashed, largest), steps);
   is_over_ = !saved;
   return saved;

@@ -71,12 +71,7 @@ void Fetcher::monitor_push(const Ref& ref, const Address& pusher, Waiter& waiter
 }
 
 void Fetcher::follow(const Ref& ref, Waiter& waiter, Time since) {
-  // Second holders are spread more widely than producers.
-  if (Fetch& fetch = join(ref, waiter, since, false); !fetch.holder && fetch.search() == nullptr) {
-    const PeerId second = ref.has_second() ? searches_.second_holder_of(ref) : kSelf;
-    set_holder(fetch, is_healthy(second) ? second : first_holder(ref, peers_.id_of(ref.home)));
-    start(fetch);
-  }
+  monitor(ref, waiter, since);
   waiter.fetch_->is_followed = true;
   if (waiter.fetch_->holder) waiter.on_turned_to(waiter.fetch_->holder->node());
 }
