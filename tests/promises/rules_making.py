@@ -30,14 +30,16 @@ class MakingRules(Verdict):
             if error is None and call.op == "scatter":
                 self.placed(call, thing)
             elif error == "NodeUnreachable":
+                is_silent = h.seems_dead(call, thing.home)
                 cause = (
                     self.own_node_failed(call)
-                    or h.seems_dead(call, thing.home)
+                    or (is_silent and not call.job)
                     or (self.may_open_a_share(call) and self.blames_the_catalog(call))
-                    or not self.enough_nodes(call, thing.home)
+                    or not self.enough_nodes(call, call.host if is_silent else thing.home)
                 )
-                # A draining node passes on what its own workers put into a job.
-                refusing = [thing.home] * (call.op == "scatter") + [call.host] * (not thing.job)
+                # A job's put passes over a draining node, even its own.
+                refusing = [thing.home] * (call.op == "scatter" and not call.job)
+                refusing += [call.host] * (not thing.job)
                 cause = cause or any(h.draining(host, call.start, call.end) for host in refusing)
                 self.caused(
                     "unreachable_cause",

@@ -154,7 +154,15 @@ def rack_of_two(s, bad):
     s.call("get", 2, 20, 20.1, "ObjectLost")
 
 
+def scatter_to_a_frozen_node(s, bad):
+    job(s)
+    s.freeze(1, 19, 30)
+    facts = {"objs": "y", "made": [[10, 8, 1]], "job": "j" if bad else None}
+    s.call("scatter", 2, 20, 21.8, "NodeUnreachable", **facts)
+
+
 JOB_CASES = [
+    ("unreachable_cause", scatter_to_a_frozen_node),
     ("home_named", passed_over),
     ("lost_cause", rack_of_two),
     ("owner_died_cause", outlives_its_node),

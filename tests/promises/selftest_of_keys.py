@@ -55,7 +55,7 @@ def lost_again(s, bad):
     write(s, 15, 0, True)
     for host in (1, 3):
         die(s, host, 16, 17)
-    write(s, 30, 0, False)
+    write(s, 30, 1, False)
     call(s, "shuffle_read", 31, name="s", error="ObjectLost", producers=[0], rerun=[1 - bad])
 
 
