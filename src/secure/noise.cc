@@ -1,6 +1,6 @@
 #include "secure/noise.h"
 
-#include <sodium/crypto_generichash_blake2b.h>
+#include <openssl/sha.h>
 #include <sodium/crypto_scalarmult_curve25519.h>
 
 #include <limits>
@@ -12,25 +12,29 @@
 namespace plasmid::secure {
 namespace {
 
-constexpr std::string_view kProtocolName = "Noise_NNpsk0_25519_AESGCM_BLAKE2b";
-constexpr std::string_view kNameWithoutExchange = "Plasmid_NNpsk0_none_AESGCM_BLAKE2b";
+constexpr std::string_view kProtocolName = "Noise_NNpsk0_25519_AESGCM_SHA256";
+constexpr std::string_view kNameWithoutExchange = "Plain_NNpsk0_none_AESGCM_SHA256";
 
-using Digest = Secret<64>;
+using Digest = Secret<32>;
 
+// OpenSSL's newer interface allocates for each hash, and libsodium has no use for SHA instructions.
+#pragma GCC diagnostic push
+#pragma GCC diagnostic ignored "-Wdeprecated-declarations"
 Digest hash_of(std::initializer_list<Bytes> parts) {
   Digest digest;
-  crypto_generichash_blake2b_state state;
-  crypto_generichash_blake2b_init(&state, nullptr, 0, digest.size());
-  for (const Bytes part : parts) crypto_generichash_blake2b_update(&state, raw(part), part.size());
-  crypto_generichash_blake2b_final(&state, raw_room(digest), digest.size());
+  SHA256_CTX state;
+  SHA256_Init(&state);
+  for (const Bytes part : parts) SHA256_Update(&state, part.data(), part.size());
+  SHA256_Final(raw_room(digest), &state);
   sodium_memzero(&state, sizeof state);
   return digest;
 }
+#pragma GCC diagnostic pop
 
-// RFC 2104, of `data` and then `more`. libsodium has it only for SHA-2, which it computes slowly.
+// RFC 2104, of `data` and then `more`.
 Digest hmac(const Digest& key, Bytes data, Bytes more = {}) {
   const auto padded = [&](std::byte pad) {
-    Secret<128> block;
+    Secret<SHA256_CBLOCK> block;
     block.fill(pad);
     for (std::size_t at = 0; at < key.size(); ++at) block[at] ^= key[at];
     return block;
@@ -38,13 +42,11 @@ Digest hmac(const Digest& key, Bytes data, Bytes more = {}) {
   return hash_of({padded(std::byte{0x5c}), hash_of({padded(std::byte{0x36}), data, more})});
 }
 
-template <std::size_t kOutputs>
-std::array<Digest, kOutputs> hkdf(const Digest& chaining_key, Bytes input) {
+std::array<Digest, 2> hkdf(const Digest& chaining_key, Bytes input) {
   const Digest key = hmac(chaining_key, input);
-  std::array<Digest, kOutputs> outputs;
-  Bytes last;
-  for (std::uint8_t number = 1; number <= kOutputs; ++number)
-    last = outputs[number - 1] = hmac(key, last, bytes_of(number));
+  std::array<Digest, 2> outputs;
+  outputs[0] = hmac(key, bytes_of(std::uint8_t{1}));
+  outputs[1] = hmac(key, outputs[0], bytes_of(std::uint8_t{2}));
   return outputs;
 }
 
@@ -66,12 +68,6 @@ void share_secret(MutableBytes shared, Bytes secret, Bytes public_key) {
 }
 #endif
 
-Secret<32> first_half(Bytes bytes) {
-  Secret<32> key;
-  copy_bytes(bytes.first(key.size()), key);
-  return key;
-}
-
 }  // namespace
 
 Gcm& Cipher::gcm() { return gcm_ ? *gcm_ : gcm_.emplace(state_.key); }
@@ -80,7 +76,7 @@ void Cipher::count_message() {
   if (++state_.messages % kMessagesUnderOneKey != 0) return;
   Secret<32 + kTagBytes> sealed;
   gcm().seal(std::numeric_limits<std::uint64_t>::max(), {}, Secret<32>{}, sealed);
-  state_.key = first_half(sealed);
+  copy_bytes(Bytes(sealed).first(state_.key.size()), state_.key);
   gcm_.reset();
 }
 
@@ -100,7 +96,7 @@ Noise::Noise(Bytes prologue, Bytes psk, bool exchanges) : exchanges_(exchanges) 
   chaining_key_ = hash_;
   mix_hash(prologue);
   // MixKeyAndHash(), less its third output: the token `e` replaces that key before any use.
-  const auto [chaining_key, hashed] = hkdf<2>(chaining_key_, psk);
+  const auto [chaining_key, hashed] = hkdf(chaining_key_, psk);
   chaining_key_ = chaining_key;
   mix_hash(hashed);
 }
@@ -108,9 +104,9 @@ Noise::Noise(Bytes prologue, Bytes psk, bool exchanges) : exchanges_(exchanges) 
 void Noise::mix_hash(Bytes data) { hash_ = hash_of({hash_, data}); }
 
 void Noise::mix_key(Bytes input) {
-  const auto [chaining_key, key] = hkdf<2>(chaining_key_, input);
+  const auto [chaining_key, key] = hkdf(chaining_key_, input);
   chaining_key_ = chaining_key;
-  key_ = first_half(key);
+  key_ = key;
 }
 
 // The token `e`, and in the second message `ee`. False for a remote key of low order.
@@ -148,16 +144,10 @@ bool Noise::read(Bytes message, MutableBytes payload) {
 }
 
 Session Noise::split(bool is_initiator) const {
-  const auto keys = hkdf<2>(chaining_key_, {});
-  return {CipherState(first_half(keys[is_initiator ? 0 : 1])),
-          CipherState(first_half(keys[is_initiator ? 1 : 0]))};
+  const auto keys = hkdf(chaining_key_, {});
+  return {CipherState(keys[is_initiator ? 0 : 1]), CipherState(keys[is_initiator ? 1 : 0])};
 }
 
-Secret<32> derive(Bytes key, Bytes data) {
-  Secret<32> derived;
-  crypto_generichash_blake2b(raw_room(derived), derived.size(), raw(data), data.size(), raw(key),
-                             key.size());
-  return derived;
-}
+Secret<32> derive(const Secret<32>& key, Bytes data) { return hmac(key, data); }
 
 }  // namespace plasmid::secure

@@ -1,4 +1,4 @@
-// Noise_NNpsk0_25519_AESGCM_BLAKE2b, as in revision 34 of https://noiseprotocol.org/noise.html,
+// Noise_NNpsk0_25519_AESGCM_SHA256, as in revision 34 of https://noiseprotocol.org/noise.html,
 // whose names this follows.
 //
 //   -> psk, e
@@ -73,14 +73,14 @@ class Noise {
   bool mix_ephemeral(Bytes public_key);
 
   bool exchanges_;
-  Secret<64> chaining_key_{};
-  Secret<64> hash_{};
+  Secret<32> chaining_key_{};
+  Secret<32> hash_{};
   Secret<32> key_{};  // It seals one message, so its nonce is zero.
   std::optional<Secret<kKeyBytes>> ephemeral_;
   std::optional<std::array<std::byte, kKeyBytes>> remote_;
 };
 
-// BLAKE2b of `data` under `key`, for making one secret from another.
-Secret<32> derive(Bytes key, Bytes data);
+// The HMAC of `data` under `key`, for making one secret from another.
+Secret<32> derive(const Secret<32>& key, Bytes data);
 
 }  // namespace plasmid::secure

@@ -21,7 +21,7 @@ Secret<32> secret_of(std::string_view text) {
   return secret;
 }
 
-// The vector for Noise_NNpsk0_25519_AESGCM_BLAKE2b from vectors/cacophony.txt of the Cacophony
+// The vector for Noise_NNpsk0_25519_AESGCM_SHA256 from vectors/cacophony.txt of the Cacophony
 // library (https://github.com/haskell-cryptography/cacophony, 8ee9d41e), in the public domain.
 constexpr std::string_view kPrologue = "4a6f686e2047616c74";
 constexpr std::string_view kPsk =
@@ -32,17 +32,17 @@ constexpr std::array<std::string_view, 2> kEphemerals{
 // A payload and its ciphertext. The initiator speaks first, and the two take turns.
 constexpr std::array<std::pair<std::string_view, std::string_view>, 6> kMessages{{
     {"4c756477696720766f6e204d69736573",
-     "ca35def5ae56cec33dc2036731ab14896bc4c75dbb07a61f879f8e3afa4c7944ab67782ba522df52"
-     "2e3b26fec332f0247af54ca69936a856158422652c5f2f6c"},
+     "ca35def5ae56cec33dc2036731ab14896bc4c75dbb07a61f879f8e3afa4c79447c37a89fc1781378"
+     "8d30df2d59501d6066f5f8aecc3406bbd9829f2d24a531b1"},
     {"4d757272617920526f746862617264",
-     "95ebc60d2b1fa672c1f46a8aa265ef51bfe38e7ccb39ec5be34069f14480884357c12fca03369a58"
-     "4fdf46ddf33b8418701bb6c0fb9cf97743064e7dc9f9cc"},
-    {"462e20412e20486179656b", "9c7cf240c92984f10f318283aad9fa98f5c609379329386bdcd041"},
-    {"4361726c204d656e676572", "d10737813549738317379aa5a89afaa7709f09dea1e86863645037"},
+     "95ebc60d2b1fa672c1f46a8aa265ef51bfe38e7ccb39ec5be34069f1448088432f29d79368ef9de4"
+     "e1ae7a362fb05bf0ad668e026bf5714554497b3a720461"},
+    {"462e20412e20486179656b", "7c01e898a6201f36aecee532e29cd0b7f8ffa29d3366ad0dce39a6"},
+    {"4361726c204d656e676572", "a9ff535aace3db6a1da1a7fb00fe2de2622bb373abad9fb42c00e0"},
     {"4a65616e2d426170746973746520536179",
-     "50d6a3e902be8fb400fe88a3df63bfcb0f0f82d1829c5cadb09eaf58d2363ec110"},
+     "6cfc49a3e65472edc2d0152abe5ce950170a8a47c959f30bd48b5f0aacf29adbfd"},
     {"457567656e2042f6686d20766f6e2042617765726b",
-     "f9291acf81dab96f88793a2885461fdf2b313fb54b9fbff07d695e0f5280646a75ff8a86ba"},
+     "9bc86e6d974ed21ba04604a94aa68de21677eb409ead070c0cd569b069ee19ba142aa4c1a9"},
 }};
 
 TEST(Noise, MatchesThePublishedVector) {
@@ -70,7 +70,7 @@ TEST(Noise, MatchesThePublishedVector) {
 
 TEST(Noise, APublicKeyOfLowOrderIsRefused) {
   Buffer first(Noise::kKeyBytes);
-  extend(first, unhex("45f13d4306346b2a94f9f8bf3797755a"));  // The right tag for that key.
+  extend(first, unhex("30fa4109aba37fbbc260d3cb45cdc810"));  // The right tag for that key.
   Buffer second(Noise::kOverhead);
   Noise responder({}, unhex(kPsk), true);
   ASSERT_TRUE(responder.read(first, {}));
