@@ -64,7 +64,7 @@ def no_sanitizer_reports(monkeypatch):
 @pytest.fixture
 def encrypt():
     """Whether clusters get --encrypt. A test chooses with support.plain_and_encrypted."""
-    # The variable covers TLS with every test (the gain was not measured). Unset by default, as
+    # The variable encrypts in every test (the gain was not measured). Unset by default, as
     # --encrypt is off on loopback. Set it after a change to links. See journal/encryption.md.
     return os.environ.get("PLASMID_TEST_ENCRYPT") == "1"
 
