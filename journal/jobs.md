@@ -1,6 +1,6 @@
 # Jobs: a steward keeps the directory, and only the holders keep the data safe
 
-2027-01-08. **Stands in part:** [the catalog](jobs-in-the-catalog.md) has replaced recorders, the gossip of jobs, and rules F1, F3, J1, J2 and J4. Designed, model-checked in `tests/models`, and built in `src/core/jobs` (fe5de0b0). The other rules below are those of the code. [What changed from the design](#what-changed-from-the-design) has the differences, and 9f4a2a6b has the design as it stood.
+2027-01-08. **Stands in part:** [the catalog](jobs-in-the-catalog.md) has replaced recorders, the gossip of jobs, and rules F1, F3, J1, J2 and J4. [Homes now forward](forwarding.md) most puts, with no commit, which amends P1 and I3. Designed, model-checked in `tests/models`, and built in `src/core/jobs` (fe5de0b0). The other rules below are those of the code. [What changed from the design](#what-changed-from-the-design) has the differences, and 9f4a2a6b has the design as it stood.
 
 ## The problem
 An object ended with its owner's node, whatever `copies` was. When one rack of ten went, 120 of 120 surviving tasks failed, though every object still had a copy, and a rolling restart lost every detached object.
