@@ -22,7 +22,7 @@ A prototype that handled no failure, with 96 nodes and four objects for a peer, 
 - **W3'.** A holder logs a forwarded put when it stores it. A `WriteTerm` goes ahead with a term that the founder has reached, and the holder refuses unless its fence is below that. So an answer need carry no fence.
 
 **Hedging.** A partner is late after four times the median of the partners' paces, scaled by the bytes ahead, and 10 ms at least. The home then asks another, and cancels the loser.
-Hedges spend a budget that other traffic refills by a sixteenth. A partner that has lost comes last for 16 times as long as it held the put up, doubling each time, and what waits for it needs no budget.
+Hedges spend a budget that other traffic refills by one part in 32. A partner that has lost comes last for 16 times as long as it held the put up, doubling each time, and what waits for it needs no budget.
 
 **Why `Stored` waits.** The founder keeps its staged copy until then, and needs no state for a second answer. A reset, a cancellation and a silent home are handled as for one copy.
 

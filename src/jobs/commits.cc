@@ -43,6 +43,15 @@ void Commits::add(Put& put, std::span<const std::uint64_t> numbers) const {
   }
 }
 
+std::optional<Failure> Commits::save_at_once(std::uint64_t number) {
+  const std::optional<Failure> success = success_if_forwarded(number);
+  if (!success ||
+      !is_witnessed({.request = {}, .asked_at = {}, .numbers = {number}, .outcomes = {*success}}))
+    return std::nullopt;
+  cluster_.tools.jobs->publisher().on_saved({directory_.id(), number});
+  return success;
+}
+
 Buffer Commits::on_request(const wire::In<wire::Replicate>& request) {
   const auto [entry, is_new] = puts_.try_emplace(request.tag, Put{request, cluster_.context.now});
   Put& put = entry->second;

@@ -33,6 +33,8 @@ class Commits {
 
   // Gives the request for the Directory, which is empty if it has nothing to do.
   Buffer on_request(const wire::In<wire::Replicate>& request);
+  // The outcome of such a request for one object, if that would need no wait.
+  std::optional<Failure> save_at_once(std::uint64_t number);
   // False if the answer may pass.
   bool holds_back(const wire::In<wire::Replicated>& answer);
   // That life of the holder has logged the copies whose locations say so.

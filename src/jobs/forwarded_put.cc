@@ -6,7 +6,7 @@
 namespace plasmid {
 namespace {
 
-class ForwardedPut final : public Request {
+class ForwardedPut final : public Request, private Deferred {
  public:
   // `saved` are those whose outcomes are good. REQUIRES: !saved.empty()
   ForwardedPut(Worker& worker, wire::Tag tag, std::span<const Ref> saved,
@@ -18,34 +18,46 @@ class ForwardedPut final : public Request {
 
   void start() override {
     if (auto* call = worker_.find_request<Scatter>(scatter_)) call->on_sending();
+    if (worker_.handling().kind == wire::Put::kKind) alone_ = saved_.front().id;
     answer_ = worker_.tools().jobs->forwarder().forward(std::exchange(saved_, {}));
-    answer_->on_sent = [this] {
-      if (auto* call = worker_.find_request<Scatter>(scatter_)) call->on_sent();
-      reply<wire::Done>(outcomes_);
-    };
+    // By then the steward has had this node's word to itself.
+    answer_->on_sent = [this] { enlist(worker_.tools().deferred, static_cast<Deferred&>(*this)); };
   }
   Pending pending() const override {
     return {"put", {WaitReason::Kind::kLink}, answer_ ? answer_->unfinished : 0};
   }
 
  private:
+  void flush() override {
+    if (auto* call = worker_.find_request<Scatter>(scatter_)) call->on_sent();
+    jobs::Steward* steward = alone_ ? worker_.tools().jobs->find_steward(alone_->owner) : nullptr;
+    if (const auto success =
+            steward ? steward->commits().save_at_once(alone_->number) : std::nullopt) {
+      worker_.open_puts().end(*alone_);
+      outcomes_.front() = {wire::Put::kHasAllCopies, *success};
+    }
+    reply<wire::Done>(outcomes_);
+  }
+
   std::span<const Ref> saved_;
   std::vector<wire::Outcome> outcomes_;
   wire::Tag scatter_;
+  std::optional<ObjectId> alone_;  // The call has no other object, so it can end here.
   std::shared_ptr<jobs::Forwarder::Answer> answer_;
 };
 
 }  // namespace
 
-bool Worker::save_and_forward(const wire::In<wire::Seal>& seal, std::span<const Pin> copies,
+bool Worker::save_and_forward(wire::Tag tag, std::span<const Ref> refs, std::span<const Pin> copies,
                               wire::Tag scatter) {
+  tools_.jobs->witness_log().on_term(tools_.jobs->publisher().term_of(refs.front().id.owner));
   std::vector<wire::Outcome> outcomes = make_primaries(copies);
   std::vector<Ref> saved;
   for (std::size_t i = 0; i < outcomes.size(); ++i) {
-    if (!outcomes[i].failure) saved.push_back(seal.items[i]);
+    if (!outcomes[i].failure) saved.push_back(refs[i]);
   }
-  if (!saved.empty()) return start<ForwardedPut>(seal.tag, saved, std::move(outcomes), scatter);
-  wire::append(outbox(), wire::Done{seal.tag}, outcomes);
+  if (!saved.empty()) return start<ForwardedPut>(tag, saved, std::move(outcomes), scatter);
+  wire::append(outbox(), wire::Done{tag}, outcomes);
   return true;
 }
 

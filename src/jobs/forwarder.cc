@@ -7,6 +7,7 @@ namespace plasmid::jobs {
 namespace {
 
 constexpr std::size_t kMostInBatch = 1024;
+constexpr std::uint64_t kSmallBatch = 128 * kKiB;  // Its frames cost more than its bytes.
 // So many partners may fail or be late. The steward then searches further, and may wait for room.
 constexpr std::size_t kMostPassedOver = 4;
 constexpr std::size_t kMostDeclined = 64;
@@ -57,8 +58,8 @@ void Forwarder::add(const Ref& ref, const std::shared_ptr<Answer>& answer) {
     batch = &batches_.emplace_front();
     batch->place = batches_.begin();
     batch->staged_on = staged_on;
-    changed_.push_back(*batch);
   }
+  enlist(changed_, *batch);
   batch->objects.push_back({ref, answer, static_cast<std::uint8_t>(copies - 1)});
   batch->bytes += ref.size;
   ++answer->unfinished;
@@ -82,12 +83,23 @@ void Forwarder::on_reset(PeerId node) {
 }
 
 void Forwarder::flush() {
-  filling_.clear();
   if (late_at_ <= cluster_.context.now) {
     late_at_ = kNever;
     for (Batch& batch : batches_ | std::views::reverse) enlist(changed_, batch);
   }
-  while (!changed_.empty()) advance(take_front(changed_));
+  while (!changed_.empty()) {
+    Batch& batch = take_front(changed_);
+    if (&batch == ahead_) ahead_ = nullptr;
+    if (std::ranges::count(std::views::values(filling_), &batch) == 0) advance(batch);
+  }
+  const bool may_wait = ahead_ != nullptr;
+  std::erase_if(filling_, [&](const auto& entry) {
+    const bool is_small = entry.second->bytes < kSmallBatch;
+    if (is_small && may_wait) return false;
+    if (is_small) ahead_ = entry.second;
+    advance(*entry.second);
+    return true;
+  });
   if (batches_.empty()) late_at_ = kNever;
 }
 
@@ -129,6 +141,7 @@ void Forwarder::advance(Batch& batch) {
   for (Object& object : batch.objects) {
     if (object.answer) finish(object);
   }
+  if (&batch == ahead_) ahead_ = nullptr;
   batches_.erase(batch.place);
 }
 

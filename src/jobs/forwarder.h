@@ -45,7 +45,7 @@ class Forwarder final : public Chain {
 
   void on_reset(PeerId node);
   void flush();
-  bool is_flushed() const { return filling_.empty() && changed_.empty(); }
+  bool is_flushed() const { return changed_.empty(); }
   Time deadline() const { return late_at_; }
 
  private:
@@ -94,6 +94,9 @@ class Forwarder final : public Chain {
   std::list<Batch> batches_;
   std::map<std::pair<std::uint8_t, PeerId>, Batch*> filling_;  // By copies and `staged_on`.
   List<Batch> changed_;
+  // A small batch that has had no answer, and is not late. Other small ones go on filling
+  // meanwhile.
+  const Batch* ahead_ = nullptr;
   Time late_at_ = kNever;  // No attempt is late before this.
 };
 

@@ -13,7 +13,7 @@ constexpr int kLateAfterPaces = 4;
 // Threads wake later than this often enough, on a machine that is merely busy.
 constexpr Duration kLeastPatience = std::chrono::milliseconds(10);
 // Hedges add one part in so many to the traffic, after a burst. A message counts as some bytes.
-constexpr std::int64_t kTrafficOverHedges = 16;
+constexpr std::int64_t kTrafficOverHedges = 32;
 constexpr std::int64_t kBurstOfHedges = 256 * kKiB;
 constexpr std::uint64_t kLeastCost = 64 * kKiB;
 // A partner that was overtaken comes last for so many times as long as it has held a put up. That
@@ -147,6 +147,7 @@ void Partners::on_overtaken(const Load& load) {
 
 // What waits for a partner that has been found slow may always go elsewhere. It is given little.
 bool Partners::may_hedge(const Load& load) {
+  if (load.to == in_turn_) bytes_in_turn_ = kBytesInTurn;
   if (extra_bytes_ >= kBurstOfHedges && !was_slow(partners_[load.to])) return false;
   extra_bytes_ += cost_of(load);
   return true;

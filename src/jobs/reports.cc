@@ -93,6 +93,7 @@ void Reports::on_changed(Share& share) {
   if (!share.check_round && std::ranges::none_of(held.feeds, &Feed::has_news)) return;
   busy_.insert(share.id);
   if (!is_pressing) return;
+  for (Feed& feed : held.feeds) feed.is_pressing = feed.is_pressing || feed.tag != 0;
   pressing_.insert(share.id);
   due_ = std::min(due_, cluster_.context.now + std::chrono::milliseconds(2));
 }
@@ -229,6 +230,7 @@ void Reports::on_noted(PeerId from, const wire::In<wire::HoldingsNoted>& noted) 
   if (is_owed || feed->changes.empty() || feed->changes.size() >= wire::kMostHoldings) {
     return send(noted.share);
   }
+  if (!std::exchange(feed->is_pressing, false)) return;
   pressing_.insert(noted.share);
   due_ = std::min(due_, cluster_.context.now + std::chrono::milliseconds(2));
 }
@@ -334,7 +336,11 @@ void Reports::on_reset(PeerId node, Cause cause) {
 }
 
 void Reports::tick() {
-  const bool is_time = ++ticks_ % kReportWithin == 0;
+  // A task that gathers from a whole cluster would spend a quarter of its frames on reports.
+  constexpr std::size_t kVeryManyShares = 32;
+  const Ticks period = busy_.size() < kVeryManyShares ? kReportWithin : 3 * kReportWithin;
+  const bool is_time = ++ticks_ >= reported_at_ + period;
+  if (is_time) reported_at_ = ticks_;
   for (; !put_off_.empty() && put_off_.front().first <= ticks_; put_off_.pop_front()) {
     const OwnerId id = put_off_.front().second;
     Held* held = find_in(held_, id);

@@ -58,6 +58,7 @@ class Reports {
     bool omits_puts = false;
     bool is_to_heir = false;
     bool is_repeated = false;  // Since the steward's last answer.
+    bool is_pressing = false;  // Some news is to follow that answer at once.
     // The open message.
     wire::Tag tag = 0;
     Time sent_at{};
@@ -106,6 +107,7 @@ class Reports {
   std::deque<std::pair<Ticks, OwnerId>> put_off_;
   Time due_ = kNever;
   Ticks ticks_ = 0;
+  Ticks reported_at_ = 0;
 };
 
 }  // namespace plasmid::jobs

@@ -179,22 +179,37 @@ void Worker::on_drain(const wire::Drain& drain) {
 
 bool Worker::on_put(const wire::In<wire::Put>& put) {
   const Ref& ref = put.ref;
-  if (ref.size != put.items.size() || ref.size > wire::Put::kLargest || ref.id.owner != id_ ||
+  const std::span refs(&ref, 1);
+  const Address& self = tools_.context.settings.self;
+  const bool is_own =
+      ref.is_of_job() ? ref.home == self && ref.owner_node == self : ref.id.owner == id_;
+  if (ref.size != put.items.size() || ref.size > wire::Put::kLargest || !is_own ||
       tools_.store.find(ref.id) != nullptr) {
     return false;
   }
-  if (refuse_if_draining(put.tag, std::span(&ref, 1))) return true;
-  const bool is_unbooked = tools_.transfer.bookings().overdraft(Layout(ref.size).footprint()) == 0;
-  const Pin copy = is_unbooked && tools_.admission.can_spare(ref.size)
-                       ? tools_.store.add_whole(ref, put.items)
-                       : Pin();
+  if (refuse_if_draining(put.tag, refs)) return true;
+  const Pin copy = has_spare_room_for(ref) ? tools_.store.add_whole(ref, put.items) : Pin();
   if (!copy) {
     wire::append(outbox(), wire::Done{put.tag});
     return true;
   }
   copy->mark_live_at(tools_.context.now);
+  const bool is_chained = ref.is_of_job() && tools_.jobs->may_forward(refs);
+  if (ref.is_of_job() && !record_or_refuse(put.tag, refs, is_chained)) return true;
+  if (is_chained) return save_and_forward(put.tag, refs, std::span(&copy, 1), 0);
   save_here(put.tag, std::span(&copy, 1));
   return true;
+}
+
+// A job's put takes part in bookings, so that jobs which fill a store with such puts are found out.
+bool Worker::has_spare_room_for(const Ref& ref) {
+  Bookings& bookings = tools_.transfer.bookings();
+  const std::uint64_t bytes = Layout(ref.size).footprint();
+  if (bookings.overdraft(bytes) > 0 || !tools_.admission.can_spare(ref.size)) return false;
+  if (!ref.is_of_job()) return true;
+  const wire::Tenant tenant = bookings.tenants().tenant_of(ref.id.owner);
+  const std::uint64_t small = bookings.spare_for(tenant) / Scatter::kRoomOverSmallShare;
+  return bytes * copies_of(ref.id.owner) <= small && bookings.take(kSelf, 0, tenant, bytes);
 }
 
 // A lone object that is here needs no Gather, unless its pin could be in the way of a call that
@@ -239,14 +254,13 @@ bool Worker::on_seal(const wire::In<wire::Seal>& seal) {
   const bool is_chained =
       tools_.jobs->may_forward(seal.items) && (call == nullptr || !call->must_follow_plan());
   if (!record_or_refuse(seal.tag, seal.items, is_chained)) return true;
-  const wire::WriteTerm term =
-      is_chained ? tools_.jobs->publisher().term_of(seal.items[0].id.owner) : wire::WriteTerm{};
   if (std::ranges::all_of(seal.items, [&](const Ref& ref) { return ref.home == self; })) {
-    if (is_chained) tools_.jobs->witness_log().on_term(term);
-    if (is_chained) return save_and_forward(seal, *copies, scatter);
+    if (is_chained) return save_and_forward(seal.tag, seal.items, *copies, scatter);
     save_here(seal.tag, *copies);
     return true;
   }
+  const wire::WriteTerm term =
+      is_chained ? tools_.jobs->publisher().term_of(seal.items[0].id.owner) : wire::WriteTerm{};
   std::vector<PushOrder::Item> items;
   items.reserve(copies->size());
   for (const Pin& copy : std::exchange(*copies, {})) {

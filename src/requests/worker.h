@@ -171,7 +171,8 @@ class Worker {
   bool on_renew(const wire::Renew& renew);
   bool on_seal(const wire::In<wire::Seal>& seal);
   std::vector<wire::Outcome> make_primaries(std::span<const Pin> copies);
-  bool save_and_forward(const wire::In<wire::Seal>& seal, std::span<const Pin> copies,
+  bool has_spare_room_for(const Ref& ref);
+  bool save_and_forward(wire::Tag tag, std::span<const Ref> refs, std::span<const Pin> copies,
                         wire::Tag scatter);
   void pass_on(wire::Tag tag, std::span<const Pin> copies, const Share& share);
   bool on_get_range(const wire::In<wire::GetRange>& get);

@@ -118,6 +118,8 @@ struct Put {
   static constexpr std::uint32_t kKind = 170;
   // The node's thread copies these bytes, which beyond this size costs more than a second trip.
   static constexpr std::size_t kLargest = 16384;
+  // As the value of a job's object's outcome, which is then that of a Replicate too.
+  static constexpr std::uint64_t kHasAllCopies = 1;
   using Item = std::byte;
   Tag tag;
   Ref ref;

@@ -114,6 +114,7 @@ Error Saving::describe(const Failure& failure, const ObjectId& object) const {
 Result<> name_in_job(Session& session, std::span<Ref> refs, const Saving& saving,
                      Deadline& deadline) {
   Call call(session);
+  call.mark_local();
   // A Job from a cluster of one node says one copy, whatever the job itself has.
   const bool is_up_to_job = saving.asked_for < saving.copies ||
                             (wire::is_made_by_worker(saving.job) && saving.copies == 1);

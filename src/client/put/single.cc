@@ -25,12 +25,46 @@ std::optional<Result<Ref>> put_in_one_trip(Session& session, Bytes buffer, const
   return fail(outcomes.error());
 }
 
+// The same, after a trip for its number. The node then also ends the put, if it can at once.
+std::optional<Result<Ref>> put_in_two_trips(Session& session, Bytes buffer,
+                                            const PutOptions& options) {
+  if (session.is_inherited() || session.has_unsent() || !check_options(session, options))
+    return std::nullopt;
+  const Saving saving = Saving::of(options);
+  Deadline deadline(options.wait);
+  const Buffer still(buffer.begin(), buffer.end());
+  Ref ref{.size = still.size(), .checksum = checksum_of(still), .home = session.address()};
+  if (const Result<> named = name_in_job(session, std::span(&ref, 1), saving, deadline); !named)
+    return fail(named.error());
+  Unclaimed unclaimed(session);
+  unclaimed.add(std::span(&ref, 1));
+  Call call(session);
+  if (copies_of(ref.id.owner) == 1) call.mark_local();
+  call.send(wire::Put{0, ref}, still);
+  const auto outcomes = call.wait_for<wire::Done>(deadline, std::nullopt);
+  if (!outcomes) return fail(outcomes.error());
+  if (outcomes->empty() || outcomes->front().failure) return std::nullopt;
+  std::array made{Result<Ref>(ref)};
+  if (outcomes->front().value != wire::Put::kHasAllCopies) {
+    make_copies(session, made, saving, deadline);
+  } else if (outcomes->front().failure.node != Address{}) {
+    made[0]->set_second(outcomes->front().failure.node);
+  }
+  unclaimed.claim(made);
+  return made[0];
+}
+
 }  // namespace
 
 Result<Ref> Client::put(Bytes buffer, const PutOptions& options) {
-  if (buffer.size() <= wire::Put::kLargest && options.copies == 1 && !options.key &&
-      options.keys.empty() && !Saving::of(options).is_in_job()) {
-    if (auto result = put_in_one_trip(*state_->session, buffer, options.wait)) return *result;
+  if (buffer.size() <= wire::Put::kLargest && !options.key && options.keys.empty()) {
+    std::optional<Result<Ref>> result;
+    if (options.job || options.detached) {
+      result = put_in_two_trips(*state_->session, buffer, options);
+    } else if (options.copies == 1) {
+      result = put_in_one_trip(*state_->session, buffer, options.wait);
+    }
+    if (result) return *result;
   }
   return std::move(put_many(std::span(&buffer, 1), options).front());
 }

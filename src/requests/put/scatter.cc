@@ -6,13 +6,6 @@
 #include "requests/worker.h"
 
 namespace plasmid {
-namespace {
-
-// A call whose shares are all this many times smaller than its own node's spare room goes without
-// a booking. That saves a round trip, and it has little to write again if a node refuses it.
-constexpr std::uint64_t kRoomOverSmallShare = 64;
-
-}  // namespace
 
 Scatter::Scatter(Worker& worker, wire::Tag tag, const wire::In<wire::Scatter>& scatter)
     : Request(worker, tag),

@@ -14,6 +14,10 @@ class Scatter final : public Request,
                       private Deferred,
                       private CallBooking::Caller {
  public:
+  // A call whose shares are all this many times smaller than its own node's spare room goes without
+  // a booking. That saves a round trip, and it has little to write again if a node refuses it.
+  static constexpr std::uint64_t kRoomOverSmallShare = 64;
+
   Scatter(Worker& worker, wire::Tag tag, const wire::In<wire::Scatter>& scatter);
 
   void start() override;

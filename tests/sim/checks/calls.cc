@@ -136,7 +136,7 @@ void Calls::add_item(Call& call, const ObjectId& id, NodeId reader) {
 }
 
 void Calls::on_put(Call& call, const Ref& ref) {
-  call.must_be_refused = primaries_.was_draining(call.node, kNever);
+  call.must_be_refused = !ref.is_of_job() && primaries_.was_draining(call.node, kNever);
   add_item(call, ref.id, call.node);
 }
 

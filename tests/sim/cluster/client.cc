@@ -69,7 +69,10 @@ void Client::save(const std::vector<NewObject>& objects, Saving saving, OnSaved 
         ref.id = {next.owner, next.number++};
         ref.kind = RefKind::kOfJob;
       }
-      allocate(refs, saving.copies, on_put);
+      const bool is_small = refs.size() == 1 && refs[0].size <= wire::Put::kLargest;
+      is_small&& refs[0].home == address_of(node_) && run_.dice.one_in(2)
+          ? put_small(refs[0], saving, on_put, on_saved)
+          : allocate(refs, saving.copies, on_put);
     };
     return jobs_.ask_for_numbers(*saving.job, saving.copies, refs.size(), on_numbers);
   }

@@ -100,6 +100,7 @@ class Client final : public Process {
 
   Time step() override;
   void take_put_step();
+  void put_small(Ref ref, Saving saving, const OnSaved& on_put, const OnSaved& on_saved);
   void schedule_put_step();
   static MayGrow memory_of(OwnerId id);
   void on_owner_message(const wire::Message& message);

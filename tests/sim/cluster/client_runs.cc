@@ -41,4 +41,23 @@ void Client::take_put_step() {
   wire::append(outbox(), wire::Put{expect({on_outcomes, on_cancelled}), ref}, bytes);
 }
 
+// Into a job. `on_put` is for this object, and `on_saved` for another in its place.
+void Client::put_small(Ref ref, Saving saving, const OnSaved& on_put, const OnSaved& on_saved) {
+  Content content(ref.size, run_.dice);
+  Buffer bytes(ref.size);
+  content.write_to(bytes);
+  ref.checksum = content.checksum();
+  Object& object = world_.catalog.add(ref, std::move(content));
+  const auto on_outcomes = [=, this, &object](std::span<const wire::Outcome> outcomes) {
+    if (outcomes.empty()) {
+      abandon({&object});
+      return save({{ref.size, node_}}, saving, on_saved);
+    }
+    const bool is_over = outcomes.front().value == wire::Put::kHasAllCopies;
+    expect_saved({&object}, is_over ? 1 : saving.copies, on_put).on_outcomes(outcomes);
+  };
+  const auto on_cancelled = [this, &object] { abandon({&object}); };
+  wire::append(outbox(), wire::Put{expect({on_outcomes, on_cancelled}), ref}, bytes);
+}
+
 }  // namespace plasmid::sim
