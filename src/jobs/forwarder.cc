@@ -131,9 +131,11 @@ void Forwarder::advance(Batch& batch) {
       attempt.is_hedged ? partners_.on_overtaken(load) : partners_.on_needless(load);
       cancel(batch, attempt);
     } else if (!attempt.is_hedged && load.late_at <= now) {
-      attempt.is_hedged = partners_.may_hedge(load);
+      const Time due = partners_.late_at(load);
+      attempt.is_hedged = due <= now && partners_.may_hedge(load);
       if (attempt.is_hedged && !ask_another(batch)) attempt.is_hedged = false;
       load.late_at = now + std::min(now - load.began, cluster_.context.length_of(1));
+      if (due > now) load.late_at = std::min(load.late_at, due);
     }
     if (!is_over && !attempt.is_hedged) late_at_ = std::min(late_at_, load.late_at);
   }

@@ -24,8 +24,8 @@ std::int64_t cost_of(const Partners::Load& load) {
   return static_cast<std::int64_t>(std::max(load.bytes, kLeastCost));
 }
 
-Duration::rep paces_in(const Partners::Load& load) {
-  return static_cast<Duration::rep>(1 + (load.with_earlier / kBytesInPace));
+Duration::rep paces_in(std::uint64_t bytes) {
+  return static_cast<Duration::rep>(1 + (bytes / kBytesInPace));
 }
 
 }  // namespace
@@ -65,8 +65,10 @@ std::optional<Partners::Choice> Partners::choose(std::span<const Choice> asked,
         std::ranges::count(counted, node) > 0 || !is_in_new_rack(member, counted)) {
       return false;
     }
-    const bool is_slow = partner.slow_until > now || (was_slow(partner) && partner.open_bytes > 0);
     const bool has_turn = node == in_turn_ && bytes_in_turn_ < kBytesInTurn;
+    const bool is_slow = partner.slow_until > now ||
+                         (was_slow(partner) && partner.open_bytes > 0) ||
+                         (!has_turn && sits_out(member));
     const std::tuple rank{is_crowded, is_slow, !has_turn, partner.open_bytes, seen, node};
     if (!best || rank < *best) best = rank;
     return has_turn && !is_slow && !is_crowded;
@@ -88,15 +90,31 @@ std::optional<Partners::Choice> Partners::prefer(PeerId node) {
   return Choice{node, wire::Keep::kIfRoomy};
 }
 
+// One with far less room than another partner misses most of its turns. The view has each member's
+// room only to a factor of two.
+bool Partners::sits_out(const wire::RosterEntry& member) const {
+  const Ring& ring = cluster_.roster.ring();
+  const auto room_of = [this](const wire::RosterEntry& entry) {
+    const membership::Member* known = cluster_.roster.view().find(entry.address);
+    return known != nullptr && entry.health == wire::Health::kUp ? known->room() : 0;
+  };
+  const std::span<const Ring::Place> all = ring.partners_of(cluster_.context.settings.self);
+  std::uint64_t most = 0;
+  for (const Ring::Place place : all) most = std::max(most, room_of(ring.members()[place]));
+  const std::uint64_t every = most / 4 / std::max<std::uint64_t>(room_of(member), 1);
+  return every > 1 && (turns_ / all.size()) % every != every - 1;
+}
+
 bool Partners::was_slow(const Partner& partner) const {
   return partner.slow_until > cluster_.context.now - cluster_.context.settings.timeout;
 }
 
 // The lower median, so that slow partners do not set it.
-Duration Partners::usual_pace() const {
+Duration Partners::usual_pace(bool of_large) const {
   boost::container::small_vector<Duration, Ring::kPartners> paces;
   for (const Partner& partner : std::views::values(partners_)) {
-    if (partner.pace > Duration()) paces.push_back(partner.pace);
+    const Duration pace = partner.paces.at(of_large ? 1 : 0);
+    if (pace > Duration()) paces.push_back(pace);
   }
   if (paces.empty()) return cluster_.context.length_of(1) / (2 * kLateAfterPaces);
   const auto median = paces.begin() + ((std::ssize(paces) - 1) / 2);
@@ -108,17 +126,30 @@ Partners::Load Partners::begin(const Choice& choice, std::uint64_t bytes) {
   const PeerId to = choice.to;
   const Time now = cluster_.context.now;
   Load load{choice, bytes, partners_[to].open_bytes += bytes, now, now};
-  load.late_at += std::max(kLeastPatience, kLateAfterPaces * paces_in(load) * usual_pace());
+  open_bytes_ += bytes;
+  load.late_at = now + kLeastPatience;
   if (to == in_turn_) bytes_in_turn_ += bytes;
   extra_bytes_ = std::max<std::int64_t>(0, extra_bytes_ - (cost_of(load) / kTrafficOverHedges));
   return load;
 }
 
+// All open loads may share this node's own link. A round trip says nothing of its rate.
+Time Partners::late_at(const Load& load) const {
+  const Duration::rep paces = paces_in(std::max(load.with_earlier, open_bytes_));
+  return load.began + (kLateAfterPaces * paces * usual_pace(paces > 1));
+}
+
+void Partners::on_needless(const Load& load) {
+  partners_[load.to].open_bytes -= load.bytes;
+  open_bytes_ -= load.bytes;
+}
+
 // It rises faster than it falls, so that a burst of load is not taken for a slow partner.
 void Partners::on_stored(const Load& load) {
   on_needless(load);
-  Duration& pace = partners_[load.to].pace;
-  const Duration took = std::max((cluster_.context.now - load.began) / paces_in(load), Duration(1));
+  const Duration::rep paces = paces_in(load.with_earlier);
+  Duration& pace = partners_[load.to].paces.at(paces > 1 ? 1 : 0);
+  const Duration took = std::max((cluster_.context.now - load.began) / paces, Duration(1));
   pace = pace == Duration() ? took : pace + ((took - pace) / (took > pace ? 2 : 8));
 }
 

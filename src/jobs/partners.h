@@ -5,6 +5,7 @@
 // the others lately have. To ask another then costs traffic, which a budget bounds.
 #pragma once
 
+#include <array>
 #include <optional>
 #include <span>
 
@@ -42,15 +43,18 @@ class Partners {
   void on_stored(const Load& load);
   void on_refused(const Load& load, const Failure& why);
   void on_overtaken(const Load& load);
-  void on_needless(const Load& load) { partners_[load.to].open_bytes -= load.bytes; }
+  void on_needless(const Load& load);
 
+  // By what is known now.
+  Time late_at(const Load& load) const;
   // Whether a late load may be sent to another partner too. It is then counted as extra.
   bool may_hedge(const Load& load);
 
  private:
   struct Partner {
     std::uint64_t open_bytes = 0;
-    Duration pace{};  // Smoothed: the time for a round trip, or for kBytesInPace.
+    // Smoothed: the time for a small load, and for each kBytesInPace of a large one.
+    std::array<Duration, 2> paces{};
     Time crowded_until = Time::min();
     Time full_until = Time::min();  // It has refused.
     Time slow_until = Time::min();  // It has been overtaken,
@@ -59,10 +63,12 @@ class Partners {
 
   bool is_in_new_rack(const wire::RosterEntry& member, std::span<const PeerId> counted) const;
   bool was_slow(const Partner& partner) const;
-  Duration usual_pace() const;
+  bool sits_out(const wire::RosterEntry& member) const;
+  Duration usual_pace(bool of_large) const;
 
   Cluster& cluster_;
   Map<PeerId, Partner> partners_;
+  std::uint64_t open_bytes_ = 0;
   PeerId in_turn_ = kSelf;
   std::uint64_t bytes_in_turn_ = 0;
   std::uint64_t turns_ = 0;

@@ -147,6 +147,51 @@ TEST_F(Forwarding, HedgesStayFewWhenEveryPartnerIsLate) {
   EXPECT_LE(cluster_->offers, (2 * kPuts) + (kPuts / 8));
 }
 
+TEST_F(Forwarding, ALargeObjectIsNotJudgedByTheRoundTripsOfSmallOnes) {
+  begin(5);
+  finish(seal(kHome));
+  const Time held_until = cluster_->now() + 50ms;
+  cluster_->is_stalled = [&](int from, int to) {
+    return from == kHome && to != kFounder && cluster_->now() < held_until;
+  };
+  const std::size_t before = cluster_->offers;
+  finish(seal(kHome, 256 * kKiB));
+  EXPECT_EQ(cluster_->offers, before + 2);
+}
+
+TEST_F(Forwarding, SmallObjectsThatComeWhileOneIsUnansweredShareAnAnswer) {
+  begin(5);
+  const int partner = finish(seal(kHome));
+  cluster_->is_stalled = [&](int from, int to) { return from == partner && to == kHome; };
+  const std::size_t before = cluster_->offers;
+  std::vector<Ref> refs;
+  for (int i = 0; i < 4; ++i, cluster_->settle()) refs.push_back(seal(kHome));
+  EXPECT_EQ(cluster_->offers, before + refs.size() + 1);
+  cluster_->is_stalled = {};
+  cluster_->settle();
+  for (const Ref& ref : refs) EXPECT_EQ(holders_of(ref), (std::set{kHome, partner}));
+}
+
+TEST_F(Forwarding, ASmallPutIsOverWithItsOneAnswer) {
+  begin(5);
+  say(wire::AskShare{++tag_, job_, 0, 1});
+  const auto numbers = await<wire::ShareNumbers>();
+  const Buffer bytes(100);
+  const Ref ref{{numbers.share, numbers.first},
+                bytes.size(),
+                checksum_of(bytes),
+                node(kFounder),
+                node(kFounder),
+                RefKind::kOfJob};
+  say(wire::Put{++tag_, ref}, Items<wire::Put>(bytes.begin(), bytes.end()));
+  const wire::Outcome outcome = await<wire::Done>().items.front();
+  EXPECT_EQ(outcome.value, wire::Put::kHasAllCopies);
+  const std::set holders{kFounder, outcome.failure.node.port - node(0).port};
+  founder().core().end_worker(worker_);
+  cluster_->pass(kTimeout);
+  EXPECT_EQ(holders_of(ref), holders);
+}
+
 TEST_F(Forwarding, ACopyWhoseHomeDiesUnheardIsStillFreed) {
   begin(5);
   finish(seal(kHome));
