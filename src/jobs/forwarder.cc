@@ -89,7 +89,6 @@ void Forwarder::flush() {
   }
   while (!changed_.empty()) {
     Batch& batch = take_front(changed_);
-    if (&batch == ahead_) ahead_ = nullptr;
     if (std::ranges::count(std::views::values(filling_), &batch) == 0) advance(batch);
   }
   const bool may_wait = ahead_ != nullptr;
@@ -132,6 +131,7 @@ void Forwarder::advance(Batch& batch) {
       cancel(batch, attempt);
     } else if (!attempt.is_hedged && load.late_at <= now) {
       const Time due = partners_.late_at(load);
+      if (due <= now && &batch == ahead_) ahead_ = nullptr;
       attempt.is_hedged = due <= now && partners_.may_hedge(load);
       if (attempt.is_hedged && !ask_another(batch)) attempt.is_hedged = false;
       load.late_at = now + std::min(now - load.began, cluster_.context.length_of(1));
