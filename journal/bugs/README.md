@@ -64,6 +64,7 @@ with which an independent review first showed the bug. The [known issues](../../
 ### Drains
 - [A drain of many shares missed its notice](../work-follows-what-changed.md)
 - [A container's first process ignored a SIGTERM during its start](node-ignored-sigterm-during-its-start.md)
+- [A put on a draining node could lose sight of its own copy](drains-recount-hid-a-puts-source.md)
 - [A stopping node left with last copies that had come after its signal](drains-missed-copies-that-came-during-a-stop.md)
 - [A steward that had missed a drain could call an object lost](jobs-unseen-drain-gives-a-false-loss.md)
 - [A drain that was cancelled during a scatter could cost the home its primary](drains-cancelled-drain-cost-a-home-its-primary.md)

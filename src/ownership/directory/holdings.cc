@@ -117,7 +117,8 @@ void Directory::note_role(std::uint64_t number, Record& record, HolderIndex hold
   }
   if (change != wire::Change::kKept) {
     // The source of a put that this node passes on is pinned, so it is as safe as a primary.
-    if (record.is_being_put && holder == Holders::kOwnNode && location.may_be_surplus()) return;
+    if (record.is_being_put && holder == Holders::kOwnNode && location.may_be_surplus())
+      return location.note_copy();
     if (location.is_known_primary()) repairs_.on_leaving(number, holder);
     location.set(Role::kCached);
     location.set_demoted(false);

@@ -319,6 +319,12 @@ def test_a_takeover_counts_and_checks_every_object():
     assert figures["census_seconds"] > 0
 
 
+def test_a_producer_is_measured_with_each_kind_of_copy():
+    figures = bench("producer --nodes 3 --calls 2 --singles 20 --runs 1")["median"]
+    assert len(figures) == 4
+    assert all(of_kind["single put"] > 0 for of_kind in figures.values())
+
+
 def test_overlapping_jobs_are_counted_for_each_share_and_number_of_copies():
     rows = bench("overlap --store 16MiB --jobs 2 --shares 0.1 --gather 5 --seconds 0.5")["rows"]
     assert [(row["copies"], row["StoreFull"]) for row in rows] == [(1, 0), (2, 0)]

@@ -3,6 +3,7 @@
 
 #include "unit/owner/repair_fixture.h"
 #include "unit/owner/rosters.h"
+#include "wire/job_messages.h"
 
 namespace plasmid {
 namespace {
@@ -224,6 +225,25 @@ TEST_F(PutToARecountedNode, CountsOneRestartOnce) {
 TEST_F(PutToARecountedNode, EndsIfTheRecountsDoNot) {
   for (int recount = 0; recount_under_placement(); ++recount) ASSERT_LT(recount, 20);
   EXPECT_EQ(take<wire::Replicated>(outbox_).at(0).items.at(0).code, ErrorCode::kNodeUnreachable);
+}
+
+// The node drains, so its own copy is only the source of the put. It then reports anew to itself.
+TEST_F(Repair, APutThatIsPassedOnKeepsItsSourceThroughARecount) {
+  Ref ref{.size = 1, .home = node(0)};
+  directory_.issue(ref);
+  hear(encoded(wire::Leaving{.route = from(0), .is_in_service = 1}, {2}));
+  hear(encoded(wire::Replicate{from(0), 10, 1}, {2}));
+  const std::array held{wire::Holding{2, 1, 0, wire::Change::kHeld}};
+  directory_.on_holdings(node(0), held, true, 1, now_);
+  for (int step = 0; step < 8; ++step) {
+    directory_.on_time(now_);
+    for (const wire::Place& place : take<wire::Place>(outbox_)) {
+      const bool is_refused = place.to == node(0) || step == 0;
+      answer(place, is_refused ? Failure{ErrorCode::kNodeUnreachable, Cause::kDraining, place.to}
+                               : Failure{});
+    }
+  }
+  EXPECT_FALSE(take<wire::Replicated>(outbox_).at(0).items.at(0));
 }
 
 // Nodes 3 to 9 hold other objects, and are no longer in --peers.
