@@ -10,6 +10,7 @@
 #include "catalog/members_part.h"
 #include "catalog/shares_part.h"
 #include "wire/repair_messages.h"
+#include "wire/save_messages.h"
 
 namespace plasmid::catalog {
 namespace {
@@ -122,6 +123,8 @@ bool JobsPart::on_request(const Call& call, const wire::Message& request) {
         return true;
       },
       [&](const wire::In<wire::RecordEnds>& ends) { end(call, ends.items); },
+      [&](const wire::In<wire::DetachJob>& ask) { return detach(call, ask.job, ask.items); },
+      [&](const wire::ListFamily& list) { list_family(call, list.job); },
       [&](const wire::In<wire::AnnounceFrees>& frees) {
         if (frees.items.size() > wire::kMostShareRuns ||
             !std::ranges::all_of(frees.items, &NumberSet::Run::is_valid, &wire::ShareRun::run))
@@ -131,8 +134,8 @@ bool JobsPart::on_request(const Call& call, const wire::Message& request) {
         return true;
       },
   };
-  return wire::Kinds<wire::RecordJob, wire::WatchJobs, wire::RecordEnds,
-                     wire::AnnounceFrees>::dispatch(request, cases);
+  return wire::Kinds<wire::RecordJob, wire::WatchJobs, wire::RecordEnds, wire::DetachJob,
+                     wire::ListFamily, wire::AnnounceFrees>::dispatch(request, cases);
 }
 
 void JobsPart::make(const Call& call, const wire::RecordJob& record) {
@@ -184,6 +187,35 @@ std::vector<JobId> JobsPart::children_of(JobId id) const {
        next != children_.end() && next->first.first == id; ++next)
     ids.push_back(next->second);
   return ids;
+}
+
+// Other nodes go on with what they knew until they next ask, which they do before they drop an
+// orphan.
+bool JobsPart::detach(const Call& call, JobId id, std::span<const char> label) {
+  if (label.size() > plasmid::Job::kLongestLabel || !wire::is_made_by_worker(id)) return false;
+  if (host_.shares().refuses_as_ended(call, id)) return true;
+  wire::JobInfo& info = jobs_.at(id).info;
+  if (info.parent != JobId{}) return false;
+  info.label = {};
+  std::ranges::copy(label, info.label.begin());
+  std::vector<JobId> family = children_of(id);
+  family.push_back(id);
+  std::vector<wire::JobState> states;
+  nodes_.emplace(call.session, call.node);
+  for (const JobId each : family) {
+    jobs_.at(each).info.creator = {};
+    save(jobs_.at(each));
+    states.push_back(watch(call, {each}, {}));
+  }
+  host_.reply(call, wire::JobStates{announcements_}, states);
+  return true;
+}
+
+void JobsPart::list_family(const Call& call, JobId id) {
+  if (host_.shares().refuses_as_ended(call, id)) return;
+  std::vector<wire::JobTotal> family{{*living(id)}};
+  for (const JobId child : children_of(id)) family.push_back({*living(child)});
+  host_.reply(call, wire::JobList{}, family);
 }
 
 // A make is repeated only while its call waits, so only the latest makers are remembered.

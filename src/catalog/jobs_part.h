@@ -54,6 +54,8 @@ class JobsPart final : public Part {
 
   void make(const Call& call, const wire::RecordJob& record);
   void make_child(const Call& call, const wire::RecordJob& record);
+  bool detach(const Call& call, JobId id, std::span<const char> label);
+  void list_family(const Call& call, JobId id);
   void note_maker(std::uint64_t incarnation, std::uint64_t sequence);
   wire::JobState watch(const Call& call, const wire::JobQuestion& question, Duration use);
   std::vector<JobId> driven_from(std::uint64_t incarnation) const;

@@ -39,6 +39,17 @@ catalog::Pending Ledger::make(const wire::JobInfo& job, OnReply then) {
                               });
 }
 
+// If the creator goes before the answer, the job still ends with it.
+catalog::Pending Ledger::detach(JobId id, OwnerId creator, Buffer request, OnReply then) {
+  return cluster_.catalog.ask_encoded(
+      std::move(request), catalog::Patience::kTimeout,
+      [=, this, then = std::move(then)](const catalog::Reply& reply) {
+        if (!reply.failure) made_here_.erase({creator, id});
+        merge(reply);
+        then(reply);
+      });
+}
+
 catalog::Pending Ledger::look_up(JobId id, OnReply then) {
   return refresh(std::span(&id, 1), std::move(then));
 }

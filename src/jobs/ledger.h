@@ -30,6 +30,7 @@ class Ledger final : private catalog::Follower {
 
   // For workers' calls. The Ledger has taken in the reply before `then` is called.
   catalog::Pending make(const wire::JobInfo& job, OnReply then);
+  catalog::Pending detach(JobId id, OwnerId creator, Buffer request, OnReply then);
   catalog::Pending look_up(JobId id, OnReply then);
   catalog::Pending refresh(std::span<const JobId> ids, OnReply then);
 

@@ -16,6 +16,7 @@
 #include "requests/put/scatter.h"
 #include "requests/store_full.h"
 #include "requests/worker_start.h"
+#include "wire/save_messages.h"
 
 namespace plasmid {
 namespace {
@@ -29,6 +30,7 @@ bool Worker::on_message(const wire::Message& message) {
   handling_ = message;
   if (wire::JobCallKinds::include(message)) return on_job_request(message);
   if (wire::KeyCallKinds::include(message)) return on_key_request(message);
+  if (wire::SaveCallKinds::include(message)) return on_save_request(message);
   if (wire::RepairRequestKinds::include(message)) return on_repair_request(message);
   if (OwnerPort::takes_from_owner(message)) return owner_->from_owner(message);
   if (owner_) owner_->pulse().note_use();

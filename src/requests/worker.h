@@ -159,7 +159,9 @@ class Worker {
   bool on_request(const wire::Message& message);
   bool on_repair_request(const wire::Message& message);
   bool on_job_request(const wire::Message& message);
+  // These two are in src/jobs.
   bool on_key_request(const wire::Message& message);
+  bool on_save_request(const wire::Message& message);
   bool start_push(wire::Tag tag, std::span<const Ref> refs, PeerId to, wire::Keep keep,
                   PushOrder::Occasion occasion);
   void on_drain(const wire::Drain& drain);

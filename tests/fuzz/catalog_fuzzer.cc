@@ -4,6 +4,7 @@
 // that no part takes, and writes only rows from which it can start again.
 #include <set>
 
+#include "catalog/keys_part.h"
 #include "catalog/machine.h"
 #include "catalog/streams.h"
 #include "forge.h"
@@ -28,13 +29,16 @@ class Scene {
   explicit Scene(Input& input) : input_(input) {
     catalog::Machine::first_batch(1).apply_to(disk_);
     for (std::uint64_t id = 1; id < 6; ++id) refs_.push_back({.id = {OwnerId{id}, id}});
+    for (std::uint64_t number = 29; number < 35; ++number)
+      refs_.push_back({.id = {OwnerId{1}, number}, .kind = RefKind::kOfJob});
     restart();
   }
 
   void take_step() {
-    static constexpr std::array kSteps{&Scene::ask,   &Scene::ask,    &Scene::ask,
-                                       &Scene::ask,   &Scene::repeat, &Scene::connect,
-                                       &Scene::forge, &Scene::close,  &Scene::wait};
+    static constexpr std::array kSteps{&Scene::ask,        &Scene::ask,        &Scene::ask,
+                                       &Scene::ask,        &Scene::repeat,     &Scene::connect,
+                                       &Scene::forge,      &Scene::close,      &Scene::wait,
+                                       &Scene::open_share, &Scene::write_keys, &Scene::ask_keys};
     (this->*input_.pick(kSteps))();
     if (!input_.one_in(4)) commit();
     if (input_.one_in(32)) restart();
@@ -42,7 +46,9 @@ class Scene {
 
   void wind_down() {
     commit();
+    const std::size_t keys = machine_->keys().record_count();
     restart();
+    check(machine_->keys().record_count() == keys, "the rows have all the keys, and no others");
   }
 
  private:
@@ -87,6 +93,37 @@ class Scene {
     request_.clear();
     (forge_.*input_.pick(kRequests))(request_);
     if (input_.one_in(32)) input_.flip_a_bit(request_);
+    repeat();
+  }
+
+  JobId any_job() { return JobId{1 + input_.below(2)}; }
+  std::string any_key() { return std::string("abab").substr(input_.below(2), 1 + input_.below(3)); }
+
+  // Forged items are too short for the messages that these three carry.
+  void open_share() {
+    Buffer items;
+    wire::append(items, wire::Company{}, std::span<const std::uint64_t>());
+    const wire::ShareReport report{OwnerId{1}, any_job(), forge_.make<wire::ShareReport::Step>()};
+    wire::append(items, wire::ShareReports{}, std::span(&report, 1));
+    request_.clear();
+    wire::append(request_, wire::Publish{last_tag_, checksum_of({})}, items);
+    repeat();
+  }
+
+  void write_keys() {
+    Buffer records;
+    for (std::size_t left = 1 + input_.below(3); left > 0; --left)
+      wire::append(records, forge_.make<wire::KeyRecord>(), any_key());
+    request_.clear();
+    wire::append(request_, wire::WriteKeys{0, any_job()}, records);
+    repeat();
+  }
+
+  void ask_keys() {
+    auto ask = forge_.make<wire::AskKeys>();
+    ask.job = any_job();
+    request_.clear();
+    wire::append(request_, ask, any_key());
     repeat();
   }
 

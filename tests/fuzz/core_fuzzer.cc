@@ -42,10 +42,10 @@ class Scene : ClusterScene {
         &Scene::turn_disk,    &Scene::put_small,   &Scene::put_small,     &Scene::gather,
         &Scene::forge_gossip};
     const std::size_t choice = input_.below(256);
-    static constexpr std::array kJobSteps{&Scene::make_job,         &Scene::put_into_job,
-                                          &Scene::put_into_job,     &Scene::free_of_job,
-                                          &Scene::forge_job_call,   &Scene::forge_job_message,
-                                          &Scene::forge_job_message};
+    static constexpr std::array kJobSteps{
+        &Scene::make_job,          &Scene::put_into_job,   &Scene::put_into_job,
+        &Scene::free_of_job,       &Scene::forge_job_call, &Scene::forge_job_message,
+        &Scene::forge_job_message, &Scene::write_key,      &Scene::mend};
     const bool is_of_jobs = has_jobs_ && input_.one_in(2);
     (this->*(is_of_jobs ? kJobSteps[choice % kJobSteps.size()] : kSteps[choice % kSteps.size()]))();
     if (choice >= 192) return;  // Several events may come before one flush.
@@ -196,7 +196,27 @@ class Scene : ClusterScene {
     });
   }
 
-  void forge_job_call() { forge_from_worker<wire::JobCallKinds>(); }
+  void write_key() {
+    as_any_worker([&](FakeNode& /*node*/, FakeWorker& worker) {
+      Buffer record;
+      wire::append(record, forge_.make<wire::KeyRecord>(), std::string(1 + input_.below(2), 'k'));
+      worker.request(wire::WriteKeys{0, JobId{1 + input_.below(3)}}, record);
+    });
+  }
+
+  void mend() {
+    as_any_worker([&](FakeNode& /*node*/, FakeWorker& worker) {
+      worker.mend_from_last_view(JobId{1 + input_.below(3)}, forge_.make<Ref>(),
+                                 forge_.make<Ref>());
+    });
+  }
+
+  void forge_job_call() {
+    const std::size_t choice = input_.below(4);
+    if (choice == 2) return forge_from_worker<wire::KeyCallKinds>();
+    choice == 3 ? forge_from_worker<wire::SaveCallKinds>()
+                : forge_from_worker<wire::JobCallKinds>();
+  }
 
   void forge_job_message() {
     FakeNode& node = any_node();

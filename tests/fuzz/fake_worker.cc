@@ -1,6 +1,7 @@
 #include "fake_worker.h"
 
 #include "base/bytes.h"
+#include "wire/key_messages.h"
 
 namespace plasmid::fuzz {
 
@@ -27,6 +28,11 @@ void FakeWorker::put_small(std::uint64_t size) {
 
 void FakeWorker::release_views() {
   wire::append(outbox_, wire::Release{}, std::exchange(views_, {}));
+}
+
+void FakeWorker::mend_from_last_view(JobId job, const Ref& ref, const Ref& twin) {
+  if (!views_.empty())
+    request(wire::Mend{0, job}, std::array{wire::Mending{views_.back(), ref, twin}});
 }
 
 void FakeWorker::check_last_view(wire::Tag verify) {

@@ -29,6 +29,7 @@ class FakeWorker {
   void put_small(std::uint64_t size);
   void release_views();
   void check_last_view(wire::Tag verify);
+  void mend_from_last_view(JobId job, const Ref& ref, const Ref& twin);
   void cancel_recent(std::size_t age);
   void say_forged(Bytes message);
 

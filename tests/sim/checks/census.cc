@@ -11,6 +11,8 @@ void Census::take(NodeId node, const Store& store, const Shares& shares) {
     presence->whole_until = whole ? kNever : std::min(presence->whole_until, run_.now());
     const bool visible = whole && copy->is_visible();
     if (visible) presence->is_provisional = shares.is_provisional(copy->id);
+    if (visible)
+      presence->is_adopted = presence->object.is_for_key && copy->adopted_from() != nullptr;
     if (visible) presence->was_viewed = copy->reads() > 0;
     if (visible == presence->is_visible()) continue;
     if (!visible) {
@@ -42,7 +44,9 @@ void Census::check_bytes(const Presence& presence, Bytes stored) {
 void Census::on_vanished(Presence& presence) {
   const Object& object = presence.object;
   presence.stays.back().end = run_.now();
-  const bool may_be_evicted = !presence.is_primary && !run_.scenario.is_roomy();
+  // A copy with no room of its own goes as soon as it is cache. judge_proof() sees to primaries.
+  const bool may_be_evicted =
+      presence.is_adopted || (!presence.is_primary && !run_.scenario.is_roomy());
   // An owner that is back may take a timeout to be heard from.
   const Duration slack = run_.scenario.timeout;
   const Duration silence =
@@ -63,10 +67,10 @@ void Census::on_vanished(Presence& presence) {
        primaries_.was_draining(presence.node, presence.stays.back().begin));
   if (was_passed_over && outages_.last_broken(to_founder, run_.now()) >= run_.now() - slack) return;
   // A free that is still on its way to a cut-off owner is not what took an orphan.
-  const bool is_taken_by_free = object.is_free_asked && !may_be_evicted && !is_orphan;
+  const bool is_taken_by_free = object.may_be_freed() && !may_be_evicted && !is_orphan;
   if (is_taken_by_free) presence.freed_since = presence.recorded;
   presence.recorded = kNever;
-  if (object.is_free_asked || object.owner.ended != kNever || presence.was_damaged) return;
+  if (object.may_be_freed() || object.owner.ended != kNever || presence.was_damaged) return;
   presence.was_let_go = presence.was_let_go || is_orphan;
   if (is_orphan || may_be_evicted) return;
   run_.violate(presence.is_primary ? "2a primary kept" : "2c copy kept",

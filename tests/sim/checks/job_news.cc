@@ -33,6 +33,10 @@ void JobNews::on_failed_put(Object& object, NodeId node) {
   renew(object.free_news, record_alone(node, run_.scenario.timeout));
 }
 
+const News& JobNews::on_released(NodeId node, Time start) {
+  return all_.emplace_back(News{node, start, run_.now() + run_.scenario.timeout});
+}
+
 void JobNews::on_end_asked(JobRecord& job) {
   job.may_have_ended = true;
   for (Object* object : job.objects) object->is_free_asked = true;

@@ -19,6 +19,7 @@ class JobNews {
   void on_freed(const Call& call);
   // Only its own node knows of that yet.
   void on_failed_put(Object& object, NodeId node);
+  const News& on_released(NodeId node, Time start);
   static void on_end_asked(JobRecord& job);
 
   void on_worker_ended(const Owner& worker, bool with_its_node);

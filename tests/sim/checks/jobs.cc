@@ -124,6 +124,26 @@ void JobChecks::judge_put(const Object& object, NodeId node, Time start) {
                short_name(object.ref.id), seconds(end->returned));
 }
 
+void JobChecks::judge_mend(const Object& object, std::uint64_t copies, const Failure& failure,
+                           NodeId node, Time start) {
+  if (object.is_free_asked) return;
+  const std::uint64_t primaries = object.count_holders(
+      [&](const Presence& holder) { return holder.is_leaving || holder.primary_until >= start; });
+  if (!failure && primaries < copies) {
+    run_.violate("I1 primaries", "a mend returned with {} primaries of {}", primaries,
+                 short_name(object.ref.id));
+  }
+  bool has_cause = !run_.scenario.is_roomy() ||
+                   object.count_holders(std::mem_fn(&Presence::was_damaged)) > 0 ||
+                   was_hindered_anywhere(start - run_.scenario.timeout);
+  for (NodeId one = 0; one < run_.scenario.nodes; ++one)
+    has_cause = has_cause || primaries_.was_draining(one, start - run_.scenario.timeout);
+  if (failure && (!has_cause || failure.code == ErrorCode::kObjectFreed)) {
+    run_.violate("2b no false error", "a mend of {} on n{} gave {}", short_name(object.ref.id),
+                 node, describe(failure));
+  }
+}
+
 // Across a cut, a steward may reach neither a copy nor a node with room. A full store takes none.
 std::string JobChecks::unrepaired() const {
   if (!run_.scenario.is_roomy() || outages_.has_lasting_cut()) return {};

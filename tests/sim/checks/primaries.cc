@@ -173,7 +173,7 @@ bool Primaries::may_lack_witnesses(const Call& call) const {
 
 void Primaries::judge_replication(const Call& call, Object& object, const Failure& failure) {
   // A job's object is not saved until this has succeeded.
-  if (object.owner.job != nullptr ? object.is_free_asked : !object.is_live()) return;
+  if (object.owner.job != nullptr ? object.may_be_freed() : !object.is_live()) return;
   if (failure) {
     if (!could_be_replicated(call, object)) return;
     if (failure.is_of_catalog() && may_lack_witnesses(call)) return;

@@ -50,7 +50,7 @@ bool is_true(const World& world, const Presence& holder, Proof proof) {
   const Owner& owner = object.owner;
   switch (proof) {
     case Proof::kFreed:  // A node frees the objects of a failed put before its worker hears.
-      return object.is_free_asked || !object.is_saved;
+      return object.may_be_freed() || !object.is_saved;
     case Proof::kOwnerEnded:
       return owner.job == nullptr &&
              (owner.ended != kNever || world.views.was_removed(owner.node, object.ref.id.owner));
@@ -93,7 +93,7 @@ void judge_proof(World& world, NodeId node, const ObjectId& id, Proof proof) {
 
 void judge_drops_of_open_puts(World& world) {
   for (const Object& object : world.catalog.objects()) {
-    if (!object.was_dropped_as_freed || !object.is_saved || object.is_free_asked) continue;
+    if (!object.was_dropped_as_freed || !object.is_saved || object.may_be_freed()) continue;
     world.run.violate("2a proof", "{} was dropped as freed, and then its put returned",
                       short_name(object.ref.id));
   }

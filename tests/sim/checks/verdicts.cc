@@ -87,7 +87,7 @@ void Verdicts::judge_success(const Call& call, const Call::Item& item) {
                  call.name, short_name(object.ref.id));
   }
   // A copy that can be dropped may come and go between two looks at the store.
-  const bool can_drop = object.is_free_asked || object.owner.ended != kNever ||
+  const bool can_drop = object.may_be_freed() || object.owner.ended != kNever ||
                         (call.kind == Call::Kind::kPush && !run_.scenario.is_roomy());
   if (!call.is_sending() || can_drop) return;
   const Presence& there = object.presences.at(item.reader);

@@ -68,6 +68,7 @@ void Client::save(const std::vector<NewObject>& objects, Saving saving, OnSaved 
       for (Ref& ref : refs) {
         ref.id = {next.owner, next.number++};
         ref.kind = RefKind::kOfJob;
+        if (saving.content != nullptr) contents_[ref.id] = saving.content;
       }
       const bool is_small = refs.size() == 1 && refs[0].size <= wire::Put::kLargest;
       is_small&& refs[0].home == address_of(node_) && run_.dice.one_in(2)
@@ -113,7 +114,8 @@ void Client::allocate(const std::vector<Ref>& refs, std::uint64_t copies, const 
 std::vector<Object*> Client::write(std::vector<Ref> refs, Outcomes offsets) {
   std::vector<Object*> written;
   for (Ref& ref : refs) {
-    Content content(ref.size, run_.dice);
+    const auto given = contents_.extract(ref.id);
+    Content content = given ? *given.mapped() : Content(ref.size, run_.dice);
     content.write_to(memory_->subspan(offsets[written.size()].value));
     ref.checksum = content.checksum();
     if (ref.id.owner == OwnerId{}) directory_.issue(ref);
@@ -386,9 +388,11 @@ void Client::on_owner_message(const wire::Message& message) {
 }
 
 void Client::on_reply(const wire::Message& message) {
-  wire::JobReplyKinds::dispatch(message, [&](const auto& reply) {
+  const auto pass_whole = [&](const auto& reply) {
     if (auto call = replies_.extract(reply.tag)) call.mapped().on_any_reply(message);
-  });
+  };
+  wire::JobReplyKinds::dispatch(message, pass_whole);
+  wire::KeyReplyKinds::dispatch(message, pass_whole);
   wire::ReplyKinds::dispatch(message, [&]<class M>(const wire::In<M>& reply) {
     auto call = replies_.extract(reply.tag);
     if (!call.empty() && call.mapped().on_any_reply) return call.mapped().on_any_reply(message);

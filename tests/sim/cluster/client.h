@@ -9,6 +9,7 @@
 #include "ownership/directory/directory.h"
 #include "sim/cluster/dataset_calls.h"
 #include "sim/cluster/job_calls.h"
+#include "sim/cluster/key_calls.h"
 #include "sim/cluster/world.h"
 #include "sim/engine/process.h"
 
@@ -23,6 +24,7 @@ class Client final : public Process {
   struct Saving {
     std::uint64_t copies = 1;
     JobRecord* job = nullptr;
+    const Content* content = nullptr;  // For a job's one object, in place of new bytes.
   };
   using OnSaved = std::function<void(Object&)>;
   using OnAllSaved = std::function<void(const Objects& saved, std::size_t failed)>;
@@ -36,6 +38,7 @@ class Client final : public Process {
   bool is_usable() const { return !is_closed_ && !is_dead_ && !is_paused(); }
   DatasetCalls& datasets() { return datasets_; }
   JobCalls& jobs() { return jobs_; }
+  KeyCalls& keys() { return keys_; }
   bool is_dead() const { return is_dead_; }
   bool is_idle() const { return replies_.empty() && !put_run_; }
 
@@ -77,6 +80,7 @@ class Client final : public Process {
   friend class BatchedSave;
   friend class DatasetCalls;
   friend class JobCalls;
+  friend class KeyCalls;
 
   struct View {
     Object* object;
@@ -138,6 +142,8 @@ class Client final : public Process {
   Directory directory_;
   DatasetCalls datasets_;
   JobCalls jobs_{*this, world_};
+  KeyCalls keys_{*this, world_};
+  std::map<ObjectId, const Content*> contents_;
   wire::Tag next_tag_ = 1;
   std::map<wire::Tag, Pending> replies_;
   std::vector<View> views_;

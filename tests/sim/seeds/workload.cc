@@ -79,6 +79,7 @@ void Workload::add_calls_on_jobs() {
   add(1, [](JobCalls& calls, JobRecord& job) { calls.end(job); });
   add(3, [](JobCalls& calls, JobRecord& job) { calls.list_refs(job); });
   add(1, [](JobCalls& calls, JobRecord& /*job*/) { calls.list(); });
+  add_calls_on_keys();
 }
 
 void Workload::make_job(Client& client) {
@@ -258,6 +259,7 @@ void Workload::list_all() {
   client->jobs().list();
   for (JobRecord& job : world_.catalog.jobs()) {
     if (job.id == kStandingJob || job.made != nullptr) client->jobs().list_refs(job);
+    if (!job.keys.empty()) client->keys().list(job, [](Object& /*named*/) {});
   }
 }
 

@@ -48,6 +48,11 @@ class Workload {
   Objects any_objects();
 
   void add_calls_on_jobs();
+  // These four are in key_workload.cc.
+  void add_calls_on_keys();
+  KeyCalls::OnNamed on_named();
+  void put_with_key(Client& client, JobRecord& job, const std::string& key);
+  void look_up(Client& client, JobRecord& job, const std::string& key);
   void make_job(Client& client);
   Client::Saving any_saving();
   // For objects that are to be read at once.

@@ -68,6 +68,7 @@ struct Presence {
   bool is_leaving = false;    // A job's primary until lately, and retained for its handover since.
   bool is_provisional = false;  // It awaited its put's commit, when it was last seen.
   bool was_viewed = false;      // By a worker, likewise.
+  bool is_adopted = false;      // By a mend, likewise.
   bool is_primary = false;      // Of the current stay.
   bool was_demoted = false;     // That is how it last ceased to be a primary.
   bool was_damaged = false;     // By a flipped bit in this node's memory or file, or a failed read.
@@ -87,7 +88,9 @@ struct Object {
   void note_saved(Time now) {
     if (!std::exchange(is_saved, true)) saved_at = now;
   }
-  bool is_live() const { return is_saved && !is_free_asked && owner.ended == kNever; }
+  // So is one that was put for a key, until that key is seen to name it.
+  bool may_be_freed() const { return is_free_asked || (is_for_key && named_by == kNever); }
+  bool is_live() const { return is_saved && !may_be_freed() && owner.ended == kNever; }
   // It is live, and its home has at most been paused or cut off, which must not cost it.
   bool is_home_unharmed() const;
   std::uint64_t count_holders(auto counts) const {
@@ -107,6 +110,9 @@ struct Object {
   bool must_not_be_read = false;    // A script knows that each reader can learn of its free.
   Time freed = kNever;              // When the first free returned.
   const News* free_news = nullptr;  // Of a job's object: its free, or its job's end.
+  bool is_for_key = false;
+  Time named_by = kNever;              // When a call first found its key naming it.
+  const News* release_news = nullptr;  // Its writer has ended the request for that key.
   std::map<NodeId, Presence> presences{};
 };
 

@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <map>
+#include <string>
 #include <vector>
 
 #include "plasmid/job.h"
@@ -32,6 +33,7 @@ struct JobRecord {
   const News* made = nullptr;
   const News* ended = nullptr;
   std::vector<Object*> objects{};
+  std::map<std::string, std::vector<Object*>> keys{};  // All that were put under each.
   std::map<NodeId, Time> used_at{};  // When each node last took a put, get or push.
 };
 

@@ -266,6 +266,8 @@ const Table kOfKeys{
     {504, {16, 1}},    // KeyPage
     {505, {0, 32}},    // FreeUnnamed
     {506, {16, 152}},  // Mend
+    {507, {16, 0}},    // ListFamily
+    {508, {16, 1}},    // DetachJob
 };
 
 TEST(Messages, EachKindHasOneStructOfAPinnedSize) {
