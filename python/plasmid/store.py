@@ -30,7 +30,8 @@ class Store(_native.Store):
         pid, path = self._opened
         if pid == os.getpid():  # A forked child must not end its parent's.
             harmless = () if job.detached else (NodeUnreachable,)  # A detached job never expires.
-            with contextlib.suppress(*harmless), Store(path) as store:
+            # A cluster of one is another after its restart, and has taken the job with it.
+            with contextlib.suppress(InvalidArgument, *harmless), Store(path) as store:
                 store.end_job(job)
 
     # JobOptions in plasmid/client.h says why `detached` is off, and when to turn it on.

@@ -44,6 +44,13 @@ bool JobsPart::is_of_this_cluster(OwnerId share) {
   return after != first_numbers_.begin() && number - *std::prev(after) < kMostNumbersOfLife;
 }
 
+bool JobsPart::is_of_this_cluster(JobId job) {
+  constexpr std::uint64_t kUndoesJobOf = 0xf1de83e19937733d;
+  const std::uint64_t number = static_cast<std::uint64_t>(job) * kUndoesJobOf;
+  return number < wire::number_of(OwnerId{wire::kImageShareBit}) &&
+         is_of_this_cluster(wire::share_of(number, 0));
+}
+
 std::vector<JobId> JobsPart::driven_from(std::uint64_t incarnation) const {
   std::vector<JobId> driven;
   for (const auto& [id, job] : jobs_) {
@@ -256,6 +263,9 @@ wire::JobState JobsPart::watch(const Call& call, const wire::JobQuestion& questi
 
 // A job that has ended before may not have been told of yet.
 void JobsPart::end(const Call& call, std::span<const JobId> ids) {
+  if (ids.size() == 1 && !jobs_.contains(ids[0]) && !is_of_this_cluster(ids[0]))
+    return host_.refuse(call, ErrorCode::kInvalidArgument,
+                        "no node of this cluster has made that job: is it another cluster's?");
   std::set<Address> nodes;
   bool may_lack_some = false;
   std::vector<JobId> with_children;

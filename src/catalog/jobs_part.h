@@ -27,8 +27,9 @@ class JobsPart final : public Part {
     for (const auto& [id, job] : jobs_) visit(job.info);
   }
   std::vector<JobId> children_of(JobId id) const;
-  // Whether a life that the catalog remembers has numbered that share of a job.
+  // Whether a life that the catalog remembers has numbered that share, or that job.
   bool is_of_this_cluster(OwnerId share);
+  bool is_of_this_cluster(JobId job);
   // These two are of the jobs whose drivers are workers of that incarnation.
   std::string names_of_driven(std::uint64_t incarnation) const;
   void end_driven(std::uint64_t incarnation);

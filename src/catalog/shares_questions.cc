@@ -142,7 +142,7 @@ JobId SharesPart::job_of_unfreed(const ObjectId& object) const {
 
 bool SharesPart::refuses_as_ended(const Call& call, JobId job) {
   if (host_.jobs().living(job) != nullptr) return false;
-  host_.refuse(call, ErrorCode::kJobEnded, "the job has ended");
+  host_.refuse(call, ErrorCode::kJobEnded, "the job has ended, or is another cluster's");
   return true;
 }
 

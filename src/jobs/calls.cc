@@ -96,8 +96,8 @@ void EndCall::start() {
   is_unrecorded_ = true;
   asked_ = cluster_.catalog.ask(wire::RecordEnds{}, std::span(&job_, 1),
                                 catalog::Patience::kTimeout, [this](const catalog::Reply& reply) {
+                                  is_unrecorded_ = reply.failure.is_of_catalog();
                                   if (reply.failure) return fail(reply.error);
-                                  is_unrecorded_ = false;
                                   jobs_.on_job_ended(job_);
                                   canvass(jobs_.ledger().watchers_in(reply));
                                   review();

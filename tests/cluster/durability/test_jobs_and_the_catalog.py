@@ -152,6 +152,21 @@ def test_only_a_ref_of_this_cluster_is_ever_called_freed(start_cluster):
         store.get(ended)
 
 
+def test_only_a_job_of_this_cluster_can_be_ended(start_cluster):
+    ours, theirs = (start_cluster(2, timeout=TIMEOUT) for _ in range(2))
+    stranger, driver = theirs.connect(0), ours.connect(0)
+    foreign, own = stranger.job("cohort"), driver.job("cohort")
+    driver.end_job(own)
+    restart_together([ours.catalog, *ours.nodes])
+    store = ours.connect(1)
+    store.end_job(own)
+    with pytest.raises(plasmid.InvalidArgument, match="another cluster"):
+        store.end_job(foreign)
+    with pytest.raises(plasmid.JobEnded, match="another cluster"):
+        store.refs(foreign)
+    assert stranger.jobs() == [foreign]
+
+
 def test_an_ended_jobs_objects_are_called_freed_while_nodes_restart(start_cluster, background):
     cluster = start_cluster(5, timeout=2 * TIMEOUT)
     refs = []

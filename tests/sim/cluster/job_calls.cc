@@ -1,16 +1,18 @@
 #include "sim/cluster/job_calls.h"
 
 #include "sim/cluster/client.h"
-#include "wire/share_messages.h"
+#include "wire/job_records.h"
 
 namespace plasmid::sim {
 
 template <class M>
-wire::Tag JobCalls::await(const JobRecord* job, std::function<void(const wire::In<M>&)> on_answer) {
+wire::Tag JobCalls::await(const JobRecord* job, std::function<void(const wire::In<M>&)> on_answer,
+                          bool may_be_invalid) {
   const auto on_reply = [=, this, start = world_.run.now()](const wire::Message& reply) {
     const auto rejected = reply.as<wire::Rejected>();
     if (!rejected) return on_answer(reply.as<M>().value());
     const auto code = static_cast<ErrorCode>(rejected->code);
+    if (code == ErrorCode::kInvalidArgument && may_be_invalid) return;
     if (code != ErrorCode::kNodeUnreachable || !world_.views.was_unjoined(client_.node(), start))
       world_.jobs.judge_refusal(job, code, client_.node(), start);
   };
@@ -24,9 +26,11 @@ bool JobCalls::is_waiting() const {
 JobRecord& JobCalls::make(std::uint64_t copies, bool is_detached,
                           std::function<void(JobRecord&)> on_made) {
   const NodeId node = client_.node();
+  // Its node might have given this id, had it got that far.
+  const std::uint64_t number = wire::first_number_of(world_.views.incarnation_of(node)) +
+                               (1U << 20U) + world_.catalog.jobs().size();
   JobRecord& job = world_.catalog.jobs().emplace_back(
-      JobRecord{JobId{world_.run.dice.between(2, UINT64_MAX)}, copies,
-                is_detached ? nullptr : &client_.owner()});
+      JobRecord{wire::job_of(number), copies, is_detached ? nullptr : &client_.owner()});
   job.may_have_ended = !is_detached && world_.views.is_removed(node);
   const auto on_done = [=, this, &job, start = world_.run.now()](const auto& /*done*/) {
     world_.news.on_made(job, node, start);
@@ -45,7 +49,9 @@ void JobCalls::end(JobRecord& job) {
   const auto on_done = [this, &job, start = world_.run.now()](const auto& /*done*/) {
     world_.news.on_ended(job, client_.node(), start);
   };
-  wire::append(client_.outbox(), wire::EndJob{await<wire::Done>(nullptr, on_done), job.id});
+  // A job whose making has not returned may be from a node that never joined.
+  const wire::Tag tag = await<wire::Done>(nullptr, on_done, job.made == nullptr);
+  wire::append(client_.outbox(), wire::EndJob{tag, job.id});
 }
 
 void JobCalls::list() {

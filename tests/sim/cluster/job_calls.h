@@ -27,7 +27,8 @@ class JobCalls {
  private:
   // The call may be refused if `job` has ended, or if no other node can record it.
   template <class M>
-  wire::Tag await(const JobRecord* job, std::function<void(const wire::In<M>&)> on_answer);
+  wire::Tag await(const JobRecord* job, std::function<void(const wire::In<M>&)> on_answer,
+                  bool may_be_invalid = false);
   JobChecks::Listing begin_listing() const;
   void list_refs(JobRecord& job, ObjectId from, JobChecks::Listing so_far);
   void accept(const Ref& lost);
