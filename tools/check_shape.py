@@ -22,7 +22,7 @@ PURE_LAYERS = (
 )
 IMPURE_HEADER = re.compile(r"sys/.*|netinet/.*|unistd\.h|fcntl\.h|thread|mutex|fstream|sodium\.h")
 NODE_LAYERS = ("secure", "datasets/node", "node", "catalog/server")
-CLIENT_LAYERS = ("client", "s3", "datasets/client")
+CLIENT_LAYERS = ("client", "s3", "datasets/client", "client/archive")
 
 # A layer is a folder of src/, less the folders in it that are layers too. It includes only itself
 # and the layers before it. "plasmid" is include/plasmid.

@@ -348,6 +348,9 @@ class Client {
   // put_many(), where each object is given as for put_joined().
   [[nodiscard]] std::vector<Result<Ref>> put_many_joined(
       std::span<const std::span<const Bytes>> objects, const PutOptions& options = {});
+  // Puts the bytes of each file into a job. If one fails, all do, and no key is written.
+  [[nodiscard]] std::vector<Result<Ref>> put_files(std::span<const std::string> paths,
+                                                   const PutOptions& options);
   // Places buffers[i] on nodes[i]. The whole may be larger than this node's store.
   [[nodiscard]] std::vector<Result<Ref>> scatter(std::span<const Bytes> buffers,
                                                  std::span<const Address> nodes,
@@ -425,6 +428,12 @@ class Client {
   [[nodiscard]] Result<ShuffleReader> read_shuffle(const Shuffle& shuffle, std::uint32_t partition);
   // Frees what every attempt has saved. Later calls on it give kJobEnded.
   [[nodiscard]] Result<> free_shuffle(const Shuffle& shuffle, const Wait& wait = {});
+
+  // Writes the job's objects, keys and shuffles to a directory or to s3://, in place of any earlier
+  // save there.
+  [[nodiscard]] Result<> save(const Job& job, const std::string& url, const Wait& wait = {});
+  // Makes a detached job of a save. An object that had no key gets its old id for one.
+  [[nodiscard]] Result<Job> load(const std::string& url, const Wait& wait = {});
 
   // Starts to copy the objects to `node`.
   // Returns as soon as this node is sure to get the request, which then outlives the worker.

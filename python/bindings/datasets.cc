@@ -148,7 +148,7 @@ void upload(nb::handle buffer, const std::filesystem::path& url) {
   const Buffer held(buffer);
   unwrap(blocking(std::nullopt, [&](const Wait& wait) {
     Deadline deadline(wait);
-    return upload_bytes(held.bytes(), url, deadline);
+    return upload_bytes(std::array{held.bytes()}, url, deadline);
   }));
 }
 

@@ -1,4 +1,5 @@
 // The native half of jobs. plasmid.Job is in python/plasmid/jobs.py.
+#include <nanobind/stl/filesystem.h>
 #include <nanobind/stl/optional.h>
 #include <nanobind/stl/string.h>
 #include <nanobind/stl/string_view.h>
@@ -59,6 +60,31 @@ nb::dict list_keys(nb::handle store, nb::handle object, nb::handle text, Timeout
   return dict_of_keys(unwrap(blocking(timeout, ask)));
 }
 
+nb::list put_files(nb::handle store, nb::handle job, nb::handle keys,
+                   const std::vector<std::filesystem::path>& files, std::int64_t copies) {
+  Client& client = client_of(store);
+  const PutKeywords how(copies, false, job, keys, files.size());
+  const std::vector<std::string> paths(files.begin(), files.end());
+  const auto put = [&](const Wait& wait) { return client.put_files(paths, how.with(wait)); };
+  return hand_over(client, blocking({}, put), how.lifetime());
+}
+
+std::string to_url(const nb::bytes& url) { return {url.c_str(), url.size()}; }
+
+void save_job(nb::handle store, nb::handle object, const nb::bytes& place, Timeout timeout) {
+  Client& client = client_of(store);
+  const Job job = to_job(object);
+  const std::string url = to_url(place);
+  unwrap(blocking(timeout, [&](const Wait& wait) { return client.save(job, url, wait); }));
+}
+
+nb::tuple load_job(nb::handle store, const nb::bytes& place, Timeout timeout) {
+  Client& client = client_of(store);
+  const std::string url = to_url(place);
+  return fields_of(
+      unwrap(blocking(timeout, [&](const Wait& wait) { return client.load(url, wait); })));
+}
+
 }  // namespace
 
 nb::dict dict_of_keys(const std::vector<Keyed>& keys) {
@@ -104,6 +130,9 @@ void bind_jobs(nb::module_& module) {
   module.def("lookup", &look_up_key, "store"_a, "job"_a.none(), "key"_a.none(), "timeout"_a.none());
   module.def("list_keys", &list_keys, "store"_a, "job"_a.none(), "prefix"_a.none(),
              "timeout"_a.none());
+  module.def("put_files", &put_files, "store"_a, "job"_a, "keys"_a, "paths"_a, "copies"_a);
+  module.def("save_job", &save_job, "store"_a, "job"_a.none(), "url"_a, "timeout"_a.none());
+  module.def("load_job", &load_job, "store"_a, "url"_a, "timeout"_a.none());
   module.def("end_job", &end_job, "store"_a, "job"_a.none(), "timeout"_a.none());
 }
 

@@ -24,6 +24,8 @@ COMMANDS = {
     "sweep": ("plasmid.commands.datasets", "sweep"),
     "run": ("plasmid.commands.run", "run"),
     "jobs": ("plasmid.commands.jobs", "jobs"),
+    "save": ("plasmid.commands.saves", "save"),
+    "load": ("plasmid.commands.saves", "load"),
     "drain": ("plasmid.commands.drain", "drain"),
     "stop": ("plasmid.commands.stop", "stop"),
     "remove": ("plasmid.commands.remove", "remove"),

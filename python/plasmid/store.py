@@ -77,6 +77,20 @@ class Store(_native.Store):
         """The job's keys that begin with `prefix`, sorted. It needs only the catalog."""
         return _native.list_keys(self, job, prefix, timeout)
 
+    def save(self, job: Job, url: str | os.PathLike, timeout: float | None = None) -> None:
+        """Writes the job's objects, keys and shuffles to a directory, or under s3://BUCKET/PREFIX.
+
+        An earlier save there is replaced, once this one is whole.
+        """
+        _native.save_job(self, job, os.fsencode(url), timeout)
+
+    def load(self, url: str | os.PathLike, timeout: float | None = None) -> Job:
+        """Makes a detached job from a save, with the same label, keys and shuffles.
+
+        Its refs are new, so an object that had no key gets its old `ref.id` for one.
+        """
+        return Job(*_native.load_job(self, os.fsencode(url), timeout), _store=self)
+
     def end_job(self, job: Job, timeout: float | None = None) -> None:
         """Frees all the job's objects. Later puts into it raise JobEnded.
 

@@ -313,6 +313,12 @@ Result<> Bucket::complete(const Upload& upload, Multipart& state) {
   return {};
 }
 
+Result<> Bucket::remove(std::span<const std::string> keys) {
+  return in_parallel(keys.size(), [&](std::size_t i) {
+    return call(keys[i], {}, {.method = "DELETE"}).map([](const Response&) {});
+  });
+}
+
 Result<> Bucket::upload(std::span<const Upload> uploads) {
   std::deque<Multipart> states;
   std::vector<std::pair<std::size_t, std::size_t>> parts;

@@ -51,6 +51,7 @@ class Bucket {
   // Each object appears whole or not at all. After a failure, unfinished uploads are aborted, and
   // if there are several, those that were finished are deleted.
   Result<> upload(std::span<const Upload> uploads);
+  Result<> remove(std::span<const std::string> keys);
 
  private:
   using Query = std::map<std::string, std::string>;

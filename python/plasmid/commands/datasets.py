@@ -5,13 +5,24 @@ import json
 import os
 import stat
 import sys
+from collections.abc import Callable
 from contextlib import AbstractContextManager, ExitStack
+from functools import partial
 from pathlib import Path
 
 import plasmid
 from plasmid import datasets
 from plasmid._native import format_size, seems_mistyped, sweep_datasets, upload, uploaded_bytes
-from plasmid.commands.common import accept_loss, copy_count, node_parser, progress, put_into, utf8
+from plasmid.commands import keys
+from plasmid.commands.common import (
+    accept_loss,
+    copy_count,
+    counter_progress,
+    node_parser,
+    progress,
+    put_into,
+    utf8,
+)
 from plasmid.commands.files import (
     CHUNK_BYTES,
     chunks_of,
@@ -60,7 +71,7 @@ def put(argv: list[str]) -> int:
                 path, label = args.path, args.label
                 if path == "-":
                     path, label = _spool_input(store, cleanup), label or "standard input"
-                with _progress("Reading", store, "dataset_read_bytes"):
+                with counter_progress("Reading", store, "dataset_read_bytes"):
                     put_into(saved, store, [path], args.copies, os.fsencode(label))
                 write_and_block_signals(output, f"{saved[0]}\n".encode())
                 saved.clear()  # A name that was given must stay good.
@@ -69,11 +80,6 @@ def put(argv: list[str]) -> int:
                 datasets.free(store, name)
             raise
     return 0
-
-
-def _progress(label: str, store: plasmid.Store, counter: str) -> AbstractContextManager:
-    before = store.stats()[counter]
-    return progress(label, None, lambda: store.stats()[counter] - before)
 
 
 def _spool_input(store: plasmid.Store, cleanup: ExitStack) -> str:
@@ -109,7 +115,10 @@ def _wait_for_room(store: plasmid.Store, size: int) -> None:
 def get(argv: list[str]) -> int:
     parser = node_parser("get", "Fetches a dataset or an object, and writes a copy of it.")
     parser.add_argument(
-        "name", type=utf8, metavar="NAME", help="a dataset's name, or an object's ref"
+        "name",
+        type=utf8,
+        metavar="NAME",
+        help="a dataset's name, an object's ref, or plasmid://JOB/KEY",
     )
     parser.add_argument(
         "-o",
@@ -120,12 +129,19 @@ def get(argv: list[str]) -> int:
     )
     args = parser.parse_args(argv)
 
-    ref = None if datasets.is_name(args.name) else _parse_ref(args.name)
+    is_key = args.name.startswith(keys.SCHEME)
+    ref = None if is_key or datasets.is_name(args.name) else _parse_ref(args.name)
     with plasmid.connect(args.socket) as store, ExitStack() as held:
-        if ref is not None:
-            _get_object(store, ref, args.output)
+        found = keys.find(store, args.name) if is_key else ref
+        if isinstance(found, dict):
+            if args.output == "-" or args.output.startswith(S3):
+                parser.error("keys are under this one: name a new directory for them with --output")
+            _copy_tree(partial(keys.copy_to, store, found), Path(args.output))
             return 0
-        with _progress("Fetching", store, "received_bytes"):
+        if found is not None:
+            _get_object(store, found, args.output)
+            return 0
+        with counter_progress("Fetching", store, "received_bytes"):
             dataset = held.enter_context(datasets.open(store, args.name))
         dataset._only_read()
         if args.output.startswith(S3):
@@ -137,7 +153,7 @@ def get(argv: list[str]) -> int:
         except IsADirectoryError:
             if args.output == "-":
                 parser.error("this is a directory: name a new directory for it with --output")
-            _copy_tree(dataset, Path(args.output))
+            _copy_tree(dataset._copy_to, Path(args.output))
         else:
             _get_file(file.fileno(), args.output)
     return 0
@@ -179,12 +195,12 @@ def _get_file(original: int, path: str) -> None:
             os.utime(copy, ns=(status.st_atime_ns, status.st_mtime_ns))
 
 
-def _copy_tree(dataset: plasmid.Dataset, path: Path) -> None:
+def _copy_tree(copy_to: Callable[[Path], None], path: Path) -> None:
     """The directory appears whole, or not at all."""
     if os.path.lexists(path):
         raise plasmid.InvalidArgument(f"{path} exists: a directory needs a new place")
     with staged(path) as root:
-        dataset._copy_to(root)
+        copy_to(root)
 
 
 def free(argv: list[str]) -> int:
@@ -211,14 +227,22 @@ def free(argv: list[str]) -> int:
 
 
 def ls(argv: list[str]) -> int:
-    parser = node_parser("ls", "Lists the cluster's datasets.")
+    parser = node_parser("ls", "Lists the cluster's datasets, or a job's keys.")
+    parser.add_argument(
+        "url", nargs="?", type=utf8, metavar="plasmid://JOB/PREFIX", help="the keys that begin so"
+    )
     parser.add_argument("--json", action="store_true", help="print JSON, with each copy's node")
     parser.add_argument(
         "--accept-loss", action="store_true", help="first free the datasets with no copy in reach"
     )
     args = parser.parse_args(argv)
 
+    if args.url is not None and (args.accept_loss or not args.url.startswith(keys.SCHEME)):
+        parser.error("keys are listed by plasmid://JOB/PREFIX, and without --accept-loss")
     with plasmid.connect(args.socket) as store:
+        if args.url is not None:
+            _print_keys(store.keys(*keys.parse_url(store, args.url)), args.json)
+            return 0
         try:
             if args.accept_loss:
                 accept_loss(store, lambda: datasets.ls(store))
@@ -228,6 +252,15 @@ def ls(argv: list[str]) -> int:
                 _print_datasets(error.results, args.json)
             raise
     return 0
+
+
+def _print_keys(found: dict[str, plasmid.Ref], as_json: bool) -> None:
+    if as_json:
+        rows = [{"key": key, "bytes": ref.size, "ref": str(ref)} for key, ref in found.items()]
+        print(json.dumps(rows, indent=2))
+    else:
+        for key, ref in found.items():
+            print(f"{format_size(ref.size):>10}  {printable(key)}")
 
 
 def _print_datasets(listed: list[dict], as_json: bool) -> None:

@@ -1,40 +1,55 @@
-"""`plasmid jobs`: lists the cluster's jobs, or ends one."""
+"""`plasmid jobs`: lists the cluster's jobs, or makes or ends one."""
 
 import json
 
 import plasmid
 from plasmid import InvalidArgument, Job
 from plasmid._native import format_size
-from plasmid.commands.common import accept_loss, node_parser, utf8
+from plasmid.commands.common import accept_loss, copy_count, node_parser, utf8
 
+JOB_HELP = "a job's id, or its label if no other job has that"
 _KEYS = ("id", "label", "copies", "quota", "detached", *Job._COUNTS, *Job._LACKS)
 _ROW = "{:16}  {:>10}  {:>10}  {:>10}  {:>6}  {:>10}  {:8}  {}"
 
 
 def jobs(argv: list[str]) -> int:
-    parser = node_parser("jobs", "Lists the cluster's jobs, or ends one and frees its objects.")
+    parser = node_parser("jobs", "Lists the cluster's jobs, or makes or ends one.")
     parser.add_argument("--json", action="store_true", help="print a list of objects in JSON")
     action = parser.add_mutually_exclusive_group()
     action.add_argument(
-        "--end", type=utf8, metavar="JOB", help="its id, or its label if no other job has that"
+        "--new", type=utf8, metavar="LABEL", help="make a detached job, and print its id"
     )
+    action.add_argument("--end", type=utf8, metavar="JOB", help=f"free all its objects; {JOB_HELP}")
     action.add_argument(
         "--accept-loss", type=utf8, metavar="JOB", help="free its objects with no copy in reach"
     )
+    parser.add_argument(
+        "--copies",
+        type=copy_count,
+        metavar="K",
+        help="of the new job; default: 2, or 1 until there is a second node",
+    )
+    parser.add_argument("--quota", type=utf8, metavar="SIZE", help="of the new job, on each node")
     args = parser.parse_args(argv)
+    if args.new is None and (args.copies, args.quota) != (None, None):
+        parser.error("--copies and --quota go with --new")
     with plasmid.connect(args.socket) as store:
+        if args.new is not None:
+            job = store.job(args.new, copies=args.copies, quota=args.quota, detached=True)
+            _print_json([job]) if args.json else print(job.id)
+            return 0
         if args.end is not None:
             _end(store, args.end, args.json)
             return 0
         if args.accept_loss is not None:
-            job = _named(args.accept_loss, store.jobs())
+            job = job_named(store, args.accept_loss)
             accept_loss(store, lambda: store.refs(job))
         (_print_json if args.json else _print_table)(store.jobs())
     return 0
 
 
 def _end(store: plasmid.Store, name: str, as_json: bool) -> None:
-    job = _named(name, store.jobs())
+    job = job_named(store, name)
     store.end_job(job)
     if as_json:
         _print_json([job])
@@ -46,7 +61,8 @@ def _print_json(living: list[Job]) -> None:
     print(json.dumps([{key: getattr(job, key) for key in _KEYS} for job in living], indent=2))
 
 
-def _named(name: str, living: list[Job]) -> Job:
+def job_named(store: plasmid.Store, name: str) -> Job:
+    living = store.jobs()
     matches = [job for job in living if job.id == name] or [j for j in living if j.label == name]
     if not matches:
         raise InvalidArgument(f"no job has the id or label {name!r}; `plasmid jobs` lists them")

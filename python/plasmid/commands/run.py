@@ -14,8 +14,10 @@ from pathlib import Path
 import plasmid
 from plasmid import datasets
 from plasmid._native import Snapshot, sweep_datasets, take_snapshot
-from plasmid.commands.common import copy_count, describe, node_parser, put_into
+from plasmid.commands import keys
+from plasmid.commands.common import copy_count, describe, node_parser, put_into, utf8
 from plasmid.commands.files import open_output, spool_path, standard_stream, write_and_block_signals
+from plasmid.commands.jobs import JOB_HELP, job_named
 from plasmid.commands.outputs import link_targets, stage
 from plasmid.commands.supervise import (
     IGNORED_SIGNALS,
@@ -41,11 +43,15 @@ def run(argv: list[str]) -> int:
     args = _parse(argv)
     try:
         with plasmid.connect(args.socket) as store, contextlib.ExitStack() as held:
+            if args.job is not None:
+                args.job = _check_job(store, args)
             if args.output:
                 _check_copies(store, args.copies or 1)
                 writers = Writers([path for _, path in args.output])
-            has_puts = any(datasets.is_name(source) for _, source in args.input + args.snapshot)
+            has_puts = any(_is_stored(source) for _, source in args.input + args.snapshot)
             spool = _make_spool(args, held) if has_puts else None
+            if spool:
+                _copy_keys(store, args, spool)
             snapshots = _take_snapshots(store, args, spool, held)
             status = _run_command(args, snapshots)
             if status == 0 and args.output:
@@ -61,6 +67,29 @@ def _check_copies(store: plasmid.Store, copies: int) -> None:
         raise plasmid.InvalidArgument(
             f"--copies can be at most {most}, since {store.node} knows {most - 1} other nodes"
         )
+
+
+def _check_job(store: plasmid.Store, args: argparse.Namespace) -> plasmid.Job:
+    job = job_named(store, args.job)
+    for key, _ in args.output:
+        with contextlib.suppress(plasmid.Timeout):  # A bad key raises another.
+            store.lookup(job, key, timeout=0)
+    return job
+
+
+def _is_stored(source: str) -> bool:
+    return datasets.is_name(source) or source.startswith(keys.SCHEME)
+
+
+def _copy_keys(store: plasmid.Store, args: argparse.Namespace, spool: Path) -> None:
+    """Each input from keys becomes a private, read-only copy, under its key's last name."""
+    for sources in (args.input, args.snapshot):
+        for number, (name, url) in enumerate(sources):
+            if url.startswith(keys.SCHEME):
+                last = os.path.basename(url.rstrip("/"))
+                path = spool / f"keys-{name}" / (last if last.strip(".") else name)
+                keys.copy_to(store, keys.find(store, url), path, 0o555)
+                sources[number] = name, os.fspath(path)
 
 
 def _make_spool(args: argparse.Namespace, held: contextlib.ExitStack) -> Path:
@@ -150,7 +179,12 @@ def _parse(argv: list[str]) -> argparse.Namespace:
         "may be repeated",
         action="append",
         default=[],
-        type=_named,
+    )
+    parser.add_argument(
+        "--job",
+        type=utf8,
+        metavar="JOB",
+        help=f"save each output in this job, with its NAME for a key; {JOB_HELP}",
     )
     parser.add_argument(
         "--copies",
@@ -173,7 +207,10 @@ def _parse(argv: list[str]) -> argparse.Namespace:
         type=_signal,
     )
     parser.add_argument("command", nargs=argparse.REMAINDER, metavar="-- COMMAND ...")
-    args = parser.parse_args(argv)
+    return _checked(parser, parser.parse_args(argv))
+
+
+def _checked(parser: argparse.ArgumentParser, args: argparse.Namespace) -> argparse.Namespace:
     for option, step in GONE.items():
         if vars(args)[option] is not None:
             parser.error(f"{option} has gone: {step}. To read from memory, use --snapshot NAME=DIR")
@@ -181,6 +218,10 @@ def _parse(argv: list[str]) -> argparse.Namespace:
         del args.command[0]
     if not args.command:
         parser.error("give a command to run, after --")
+    try:
+        args.output = [(_named if args.job is None else _keyed)(text) for text in args.output]
+    except argparse.ArgumentTypeError as error:
+        parser.error(f"argument -o/--output: {error}")
     if any(path.startswith("s3://") for _, path in args.output):
         parser.error("an output is a file: `plasmid get NAME -o s3://...` uploads it afterwards")
     names = [name for name, _ in args.snapshot + args.input + args.output if name]
@@ -194,7 +235,7 @@ def _add_input_options(parser: argparse.ArgumentParser) -> None:
         "-s",
         "--snapshot",
         metavar="NAME=SOURCE",
-        help="a directory or a name from `plasmid put`, which is given as a read-only copy in "
+        help="a directory, a name from `plasmid put` or plasmid://JOB/PREFIX, which is given as a read-only copy in "
         "memory that all jobs on this node share; may be repeated",
         action="append",
         default=[],
@@ -204,7 +245,7 @@ def _add_input_options(parser: argparse.ArgumentParser) -> None:
         "-i",
         "--input",
         metavar="[NAME=]SOURCE",
-        help="a path, which is given as it is, or with NAME= a name from `plasmid put`; "
+        help="a path, which is given as it is, or with NAME= a name from `plasmid put` or plasmid://JOB/KEY; "
         "may be repeated",
         action="append",
         default=[],
@@ -237,7 +278,7 @@ def _input(text: str) -> tuple[str, str]:
     name, _, value = text.partition("=")
     if not NAME.fullmatch(name) or name == text:
         return _unnamed(text)
-    if os.path.exists(text) and not (os.path.exists(value) or datasets.is_name(value)):
+    if os.path.exists(text) and not (os.path.exists(value) or _is_stored(value)):
         return _unnamed(text)
     return _named(text)
 
@@ -245,7 +286,7 @@ def _input(text: str) -> tuple[str, str]:
 def _unnamed(text: str) -> tuple[str, str]:
     if not text:
         raise argparse.ArgumentTypeError("a path is empty")
-    if not datasets.is_name(text):
+    if not _is_stored(text):
         return "", text
     if not os.path.exists(text):
         raise argparse.ArgumentTypeError(f"a put has no path of its own: give --input NAME={text}")
@@ -259,6 +300,13 @@ def _named(text: str) -> tuple[str, str]:
             f"{text!r} is not NAME=..., with a name of letters, digits, _, . and -"
         )
     return name, value
+
+
+def _keyed(text: str) -> tuple[str, str]:
+    key, _, value = text.partition("=")
+    if not key or not value:
+        raise argparse.ArgumentTypeError(f"{text!r} is not KEY=FILE")
+    return utf8(key), value
 
 
 def _absolute(path: str) -> str:
@@ -315,7 +363,8 @@ def _release_and_save(
         if staged:
             snapshot.check()
         snapshot.close()
-    return run_undoably(lambda: _save_outputs(args, staged))
+    save = _save_outputs if args.job is None else _save_under_keys
+    return run_undoably(lambda: save(args, staged))
 
 
 def _check_outputs(args: argparse.Namespace, writers: Writers) -> int:
@@ -362,6 +411,18 @@ def _save_outputs(args: argparse.Namespace, staged: dict[str, str]) -> int:
             except BaseException:
                 _free_all(store, saved, args)
                 raise
+    except (plasmid.Error, OSError) as error:
+        return complain(describe(error))
+    return 0
+
+
+def _save_under_keys(args: argparse.Namespace, staged: dict[str, str]) -> int:
+    """Keys that have been written stay, since others may have looked them up."""
+    outputs = [(key, staged.get(path, path)) for key, path in args.output]
+    try:
+        with plasmid.connect(args.socket) as store:
+            keys.put_under_keys(store, args.job, outputs, args.copies or 1)
+        _write_names(args, [f"{keys.SCHEME}{args.job.id}/{key}" for key, _ in outputs])
     except (plasmid.Error, OSError) as error:
         return complain(describe(error))
     return 0

@@ -36,24 +36,6 @@ bool write_at(const os::Fd& file, Bytes bytes, std::uint64_t offset) {
   return true;
 }
 
-// On a thread with descriptors of its own, which can always be interrupted.
-Result<> upload_apart(const std::string& text, int kept, Deadline& deadline,
-                      const std::function<Result<>(s3::Bucket&, const std::string&)>& work) {
-  const Result<s3::Url> url = s3::Url::parse(text);
-  if (!url) return fail(url.error());
-  const Result<s3::Settings> settings = s3::Settings::from_environment();
-  if (!settings) return fail(settings.error());
-  const SourceStep step = [&](std::uint64_t bytes) -> Result<> {
-    all_uploaded += bytes;
-    if (const auto ended = deadline.check()) return fail(gave_up(*ended, text));
-    return {};
-  };
-  return run_apart({kept}, step, [&](const SourceStep& own) {
-    s3::Bucket bucket(*settings, url->bucket, own);
-    return work(bucket, url->key);
-  });
-}
-
 // The file is opened for each piece, so that any number of them take few descriptors.
 Result<s3::Upload> upload_of(int tree, const std::string& name, std::string key) {
   const auto changed = [name] {
@@ -187,12 +169,29 @@ Result<bool> BucketSource::download(const Destination& destination, const Step& 
   return list(bucket).map([this](const auto& again) { return again == objects_; });
 }
 
+Result<> with_bucket(const std::string& text, int kept, Deadline& deadline,
+                     const std::function<Result<>(s3::Bucket&, const std::string&)>& work) {
+  const Result<s3::Url> url = s3::Url::parse(text);
+  if (!url) return fail(url.error());
+  const Result<s3::Settings> settings = s3::Settings::from_environment();
+  if (!settings) return fail(settings.error());
+  const SourceStep step = [&](std::uint64_t bytes) -> Result<> {
+    all_uploaded += bytes;
+    if (const auto ended = deadline.check()) return fail(gave_up(*ended, text));
+    return {};
+  };
+  return run_apart({kept}, step, [&](const SourceStep& own) {
+    s3::Bucket bucket(*settings, url->bucket, own);
+    return work(bucket, url->key);
+  });
+}
+
 Result<> upload_put(const Dataset::State& put, const std::string& url, Deadline& deadline) {
   const Result<std::vector<std::string>> names = NodeTree(put).list();
   if (!names) return fail(names.error());
   const int tree = put.lock.get();
   const std::string& top = names->front();
-  return upload_apart(
+  return with_bucket(
       url, tree, deadline, [&](s3::Bucket& bucket, const std::string& key) -> Result<> {
         const std::string prefix = as_prefix(key);
         std::vector<s3::Upload> uploads;
@@ -220,17 +219,23 @@ Result<> upload_put(const Dataset::State& put, const std::string& url, Deadline&
       });
 }
 
-Result<> upload_bytes(Bytes bytes, const std::string& url, Deadline& deadline) {
-  return upload_apart(
-      url, -1, deadline, [&](s3::Bucket& bucket, const std::string& key) -> Result<> {
-        if (as_prefix(key) == key)
-          return refuse(url, "an object has no name of its own: give a whole key");
-        const s3::Upload upload{key, bytes.size(), [&](std::uint64_t offset, MutableBytes room) {
-                                  std::memcpy(room.data(), bytes.data() + offset, room.size());
-                                  return Result<>();
-                                }};
-        return bucket.upload(std::span(&upload, 1));
-      });
+Result<> upload_bytes(std::span<const Bytes> parts, const std::string& url, Deadline& deadline) {
+  std::vector<std::uint64_t> starts{0};
+  for (const Bytes part : parts) starts.push_back(starts.back() + part.size());
+  const auto read = [&](std::uint64_t offset, MutableBytes room) {
+    for (auto at = std::ranges::upper_bound(starts, offset) - 1; !room.empty(); offset = *++at) {
+      const Bytes rest = parts[at - starts.begin()].subspan(offset - *at);
+      const Bytes piece = rest.first(std::min(rest.size(), room.size()));
+      copy_bytes(piece, std::exchange(room, room.subspan(piece.size())));
+    }
+    return Result<>();
+  };
+  return with_bucket(url, -1, deadline,
+                     [&](s3::Bucket& bucket, const std::string& key) -> Result<> {
+                       if (as_prefix(key) == key)
+                         return refuse(url, "an object has no name of its own: give a whole key");
+                       return bucket.upload(std::array{s3::Upload{key, starts.back(), read}});
+                     });
 }
 
 std::uint64_t uploaded_bytes() { return all_uploaded; }

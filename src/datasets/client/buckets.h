@@ -31,10 +31,15 @@ class BucketSource final : public DatasetSource {
   wire::Manifest manifest_;
 };
 
+// Gives `work` the URL's bucket and key, on a thread that can always be interrupted. Of the
+// caller's descriptors it has only `kept`.
+Result<> with_bucket(const std::string& text, int kept, Deadline& deadline,
+                     const std::function<Result<>(s3::Bucket&, const std::string&)>& work);
+
 // A file becomes that object, or gets its own name if the key is empty or ends with a slash. A
 // directory's files go under the key, where there must be nothing yet.
 Result<> upload_put(const Dataset::State& put, const std::string& url, Deadline& deadline);
-Result<> upload_bytes(Bytes bytes, const std::string& url, Deadline& deadline);
+Result<> upload_bytes(std::span<const Bytes> parts, const std::string& url, Deadline& deadline);
 // By this process so far, for a show of progress.
 std::uint64_t uploaded_bytes();
 

@@ -116,6 +116,24 @@ def as_objects(prefix: str, tree: dict) -> dict[str, bytes]:
     return files | {f"{prefix}void/": b""}
 
 
+def test_a_job_is_saved_to_a_bucket_whole_or_not_at_all(bucket, here):
+    job = here.job("cohort")
+    saved = {"large": LARGE, "empty": b"", "small": b"GATTACA"}
+    here.put_many(saved.values(), job=job, keys=saved)
+    for _ in range(2):
+        assert bucket.plasmid("save", "cohort", "s3://lab/night").returncode == 0
+    first = bucket.contents()
+    assert sum(map(len, first.values())) < len(LARGE) + MIB
+    bucket.fail("PUT -1.pack denied 99")
+    assert bucket.plasmid("save", job.id, "s3://lab/night").returncode == 1
+    assert bucket.contents() == first
+    here.end_job(job)
+    done = bucket.plasmid("load", "s3://lab/night/")
+    (loaded,) = here.jobs()
+    assert done.stdout == f"{loaded.id}\n"
+    assert {key: here.get(ref) for key, ref in here.keys(loaded).items()} == saved
+
+
 def test_a_prefix_is_put_as_a_directory_and_an_object_as_a_file(bucket, here):
     bucket.fill(as_objects("refs/hg38/", TREE) | {"refs/hg38.old": b"1", "refs/hg38/": b""})
     bucket.fail()

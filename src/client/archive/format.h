@@ -1,0 +1,62 @@
+// What a saved job consists of: packs, which are its objects' bytes one after another, and a
+// manifest. docs/jobs.md describes it. Every later release must open it, so a change needs a new
+// kSaveFormat, and a reader for both.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "base/bytes.h"
+#include "plasmid/keys.h"
+
+namespace plasmid::archive {
+
+inline constexpr int kSaveFormat = 1;
+inline constexpr std::string_view kManifestName = "plasmid.manifest";
+
+struct SavedObject {
+  std::uint64_t size = 0;
+  std::uint64_t checksum = 0;
+  std::string key{};  // Empty in a shuffle.
+  KeyTag tag{};
+  std::uint64_t group = 0;  // Of the shuffle's partitions.
+};
+
+struct SavedPack {
+  std::uint64_t number = 0;
+  std::vector<SavedObject> objects{};
+};
+
+// What one producer has written: for each place, an object's number in its shuffle, from one on.
+struct SavedProducer {
+  std::string key{};
+  KeyTag tag{};
+  std::vector<std::uint64_t> objects{};
+};
+
+struct SavedShuffle {
+  std::string name{};
+  std::uint64_t producers = 0;
+  std::uint64_t partitions = 0;
+  std::uint64_t groups = 0;
+  std::vector<SavedPack> packs{};
+  std::vector<SavedProducer> written{};
+};
+
+struct SavedJob {
+  Buffer encode() const;
+  // The error says what is wrong with it.
+  static Result<SavedJob> decode(Bytes bytes);
+
+  std::string name_of(const SavedPack& pack) const;
+
+  std::uint64_t id = 0;  // Random, so that no two saves have a pack of the same name.
+  std::string label{};
+  std::uint64_t copies = 0;  // Zero for the default.
+  std::uint64_t quota = 0;
+  std::uint64_t pack_count = 0;  // With those of its shuffles.
+  std::vector<SavedPack> packs{};
+  std::vector<SavedShuffle> shuffles{};
+};
+
+}  // namespace plasmid::archive

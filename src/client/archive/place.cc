@@ -1,0 +1,149 @@
+#include "client/archive/place.h"
+
+#include <fmt/core.h>
+#include <sys/stat.h>
+
+#include <algorithm>
+#include <filesystem>
+
+#include "datasets/client/buckets.h"
+#include "os/fd.h"
+
+namespace plasmid::archive {
+namespace {
+
+constexpr std::size_t kFileStep = 4 * kMiB;
+
+class DirectoryPlace final : public Place {
+ public:
+  DirectoryPlace(const std::string& path, Deadline& deadline) : Place(path), deadline_(deadline) {}
+
+  Result<std::optional<Buffer>> read(std::string_view name) override {
+    const std::string path = url_of(name);
+    const os::Fd file(open(path.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK));
+    if (!file && (errno == ENOENT || errno == ENOTDIR)) return std::nullopt;
+    struct stat status{};
+    if (!file || fstat(file.get(), &status) != 0) return os::last_error("read " + path);
+    Buffer bytes(status.st_size);
+    for (std::size_t done = 0; done < bytes.size();) {
+      if (const auto ended = deadline_.check()) return fail(gave_up(*ended, path));
+      const ssize_t count =
+          ::read(file.get(), bytes.data() + done, std::min(bytes.size() - done, kFileStep));
+      if (count < 0 && errno != EINTR) return os::last_error("read " + path);
+      if (count == 0) bytes.resize(done);
+      done += std::max<ssize_t>(count, 0);
+    }
+    return bytes;
+  }
+
+  Result<> write(std::string_view name, std::span<const Bytes> parts) override {
+    if (Result<> made = make_directory(); !made) return made;
+    const std::string path = url_of(name);
+    const std::string partial =
+        url_of(fmt::format(".plasmid-{:016x}", os::unpredictable<std::uint64_t>()));
+    const os::Fd file(open(partial.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0666));
+    Result<> written = file ? fill(file, path, parts) : os::last_error("write " + path);
+    if (written && (fsync(file.get()) != 0 || rename(partial.c_str(), path.c_str()) != 0 ||
+                    !sync_directory(url_of("")))) {
+      written = os::last_error("write " + path);
+    }
+    if (!written) unlink(partial.c_str());
+    return written;
+  }
+
+  void remove(std::span<const std::string> names) override {
+    for (const std::string& name : names) unlink(url_of(name).c_str());
+  }
+
+ private:
+  // Some filesystems cannot, and a directory may be unreadable.
+  static bool sync_directory(const std::string& path) {
+    const os::Fd directory(open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+    return !directory || fsync(directory.get()) == 0 || errno == EINVAL;
+  }
+
+  Result<> make_directory() const {
+    std::filesystem::path path;
+    for (const std::filesystem::path& step : std::filesystem::path(url_of(""))) {
+      std::error_code unknown;
+      if (std::filesystem::is_directory(path /= step, unknown)) continue;
+      if ((mkdir(path.c_str(), 0777) != 0 && errno != EEXIST) || !sync_directory(path / ".."))
+        return os::last_error("make the directory " + path.string());
+    }
+    return {};
+  }
+
+  // Small objects share their writes.
+  Result<> fill(const os::Fd& file, const std::string& path, std::span<const Bytes> parts) {
+    Buffer gathered;
+    for (Bytes rest : parts) {
+      while (!rest.empty()) {
+        const Bytes piece = rest.first(std::min(rest.size(), kFileStep - gathered.size()));
+        rest = rest.subspan(piece.size());
+        if (piece.size() < kFileStep) extend(gathered, piece);
+        if (piece.size() < kFileStep && gathered.size() < kFileStep) continue;
+        if (const auto ended = deadline_.check()) return fail(gave_up(*ended, path));
+        if (!os::write_all(file.get(), gathered.empty() ? piece : Bytes(gathered)))
+          return os::last_error("write " + path);
+        gathered.clear();
+      }
+    }
+    return os::write_all(file.get(), gathered) ? Result<>() : os::last_error("write " + path);
+  }
+
+  Deadline& deadline_;
+};
+
+class BucketPlace final : public Place {
+ public:
+  BucketPlace(const std::string& url, Deadline& deadline) : Place(url), deadline_(deadline) {}
+
+  Result<std::optional<Buffer>> read(std::string_view name) override {
+    std::optional<Buffer> bytes;
+    const auto work = [&](s3::Bucket& bucket, const std::string& key) -> Result<> {
+      const Result<std::optional<s3::Object>> object = bucket.find(key);
+      if (!object || !*object) return object.map([](const auto& /*none*/) {});
+      const MutableBytes room = bytes.emplace((*object)->size);
+      const s3::Bucket::Sink take = [&](std::uint64_t offset, Bytes piece) {
+        copy_bytes(piece, room.subspan(offset));
+        return Result<>();
+      };
+      const Result<bool> is_same =
+          bucket.download(std::span(&**object, 1), [&](std::size_t /*object*/) { return take; });
+      if (!is_same || *is_same) return is_same.map([](bool /*is_same*/) {});
+      return fail(ErrorCode::kSystem, url_of(name) + " has changed while it was read: try again");
+    };
+    return with_bucket(url_of(name), -1, deadline_, work).map([&] { return std::move(bytes); });
+  }
+
+  Result<> write(std::string_view name, std::span<const Bytes> parts) override {
+    return upload_bytes(parts, url_of(name), deadline_);
+  }
+
+  void remove(std::span<const std::string> names) override {
+    const Wait brief{.timeout = std::chrono::minutes(1)};
+    Deadline deadline(brief);
+    if (names.empty()) return;
+    std::ignore = with_bucket(url_of(""), -1, deadline, [&](auto& bucket, const std::string& key) {
+      std::vector<std::string> keys;
+      for (const std::string& name : names) keys.push_back(key + name);
+      return bucket.remove(keys);
+    });
+  }
+
+ private:
+  Deadline& deadline_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<Place>> Place::at(const std::string& url, Deadline& deadline) {
+  if (s3::is_url(url)) return std::make_unique<BucketPlace>(url, deadline);
+  if (url.empty() || url.find('\0') != std::string::npos || url.find("://") != std::string::npos) {
+    return fail(ErrorCode::kInvalidArgument,
+                fmt::format("a save is in a directory or under s3://, and not at \"{}\"", url));
+  }
+  return std::make_unique<DirectoryPlace>(url, deadline);
+}
+
+}  // namespace plasmid::archive

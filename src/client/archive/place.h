@@ -1,0 +1,50 @@
+// Where a save is: in a directory, or under a prefix of a bucket.
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "client/deadline.h"
+
+namespace plasmid::archive {
+
+class Place {
+ public:
+  // `deadline` outlives it.
+  static Result<std::unique_ptr<Place>> at(const std::string& url, Deadline& deadline);
+  virtual ~Place() = default;
+
+  // Nothing if there is no such file.
+  virtual Result<std::optional<Buffer>> read(std::string_view name) = 0;
+  // The file appears whole or not at all, and has reached the disk when this returns.
+  virtual Result<> write(std::string_view name, std::span<const Bytes> parts) = 0;
+  // As far as it can, even after the deadline.
+  virtual void remove(std::span<const std::string> names) = 0;
+
+  std::string url_of(std::string_view name) const { return prefix_ + std::string(name); }
+
+ protected:
+  explicit Place(const std::string& url) : prefix_(url.ends_with('/') ? url : url + '/') {}
+
+ private:
+  std::string prefix_;
+};
+
+// One timeout for all the calls of a save or a load.
+class Patience {
+ public:
+  explicit Patience(const Wait& wait) : wait_(wait) {}
+
+  Deadline& deadline() { return deadline_; }
+  Wait left() const {
+    Wait wait{.interrupted = wait_.interrupted, .before_waiting = wait_.before_waiting};
+    if (wait_.timeout) wait.timeout = *wait_.timeout - (os::now() - deadline_.began());
+    return wait;
+  }
+
+ private:
+  const Wait& wait_;
+  Deadline deadline_{wait_};
+};
+
+}  // namespace plasmid::archive

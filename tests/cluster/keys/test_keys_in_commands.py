@@ -1,0 +1,88 @@
+"""Jobs and keys from a shell."""
+
+import json
+
+import pytest
+
+from support import MIB, PROGRAM, contents_of, pattern, run, write_tree
+
+TREE = {"a": b"A", "empty": b"", "deep": None, "deep/large": pattern(1, 3 * MIB), "é ü": b"C"}
+
+
+@pytest.fixture
+def plasmid(cluster, scratch, monkeypatch):
+    monkeypatch.setenv("PLASMID_SOCKET", str(cluster.nodes[0].socket))
+
+    def command(*arguments: object, status: int = 0):
+        done = run(PROGRAM, *arguments, cwd=scratch)
+        assert done.returncode == status, done.stderr
+        return done.stdout if status == 0 else done.stderr
+
+    return command
+
+
+def test_a_new_job_is_detached_and_goes_by_its_id_or_label(plasmid, here):
+    name = plasmid("jobs", "--new", "cohort", "--copies", 3, "--quota", "1MiB").strip()
+    (job,) = here.jobs()
+    assert (job.id, job.label, job.detached) == (name, "cohort", True)
+    assert (job.copies, job.quota) == (3, MIB)
+    ref = here.put(b"GATTACA", job=job, key="s7/chr1")
+    assert plasmid("get", "plasmid://cohort/s7/chr1") == "GATTACA"
+    plasmid("jobs", "--new", "cohort")
+    assert "2 jobs" in plasmid("ls", "plasmid://cohort", status=1)
+    listed = json.loads(plasmid("ls", "--json", f"plasmid://{name}/s7"))
+    assert listed == [{"key": "s7/chr1", "bytes": 7, "ref": str(ref)}]
+
+
+def test_outputs_are_saved_under_keys_and_are_later_steps_inputs(plasmid, here, scratch):
+    write_tree(scratch / "tree", TREE)
+    plasmid("jobs", "--new", "cohort")
+    step = "run", "--job", "cohort", "-o", "s7/reads.txt=out", "-o", "s7/tree=tree", "--"
+    for _ in range(2):
+        plasmid(*step, "sh", "-c", "printf GATTACA > {s7/reads.txt}")
+    assert "s7/reads.txt" in plasmid(*step, "sh", "-c", "printf other > out", status=125)
+    (job,) = here.jobs()
+    assert here.get(here.lookup(job, "s7/reads.txt", 0)) == b"GATTACA"
+    assert len(here.refs(job)) == len(here.keys(job)) == 5
+    plasmid("get", "plasmid://cohort/s7/tree", "-o", "copy")
+    assert contents_of(scratch / "copy") == TREE
+    inputs = "-i", "IN=plasmid://cohort/s7/reads.txt", "-s", "DIR=plasmid://cohort/s7/tree/"
+    assert plasmid("run", *inputs, "--", "cat", "{IN}", "{DIR}/a") == "GATTACAA"
+    assert json.loads(plasmid("ls", "--json", "plasmid://cohort/t")) == []
+
+
+def test_a_run_that_cannot_save_one_output_saves_none(plasmid, here):
+    job = here.job("cohort")
+    step = "run", "--job", "cohort", "-o", "first=a", "-o", "second=b", "--", "sh", "-c"
+    plasmid(*step, "touch a b; exit 3", status=3)
+    assert "b" in plasmid(*step, "rm b", status=125)
+    assert "b" in plasmid(*step, "head -c 1M /dev/zero > a; mkfifo b", status=125)
+    assert here.keys(job) == {}
+    assert here.refs(job) == []
+
+
+@pytest.mark.parametrize(
+    ("job", "key", "words"), [("mistyped", "k", "no job"), ("cohort", "k" * 1025, "1024 bytes")]
+)
+def test_a_bad_job_or_key_is_refused_before_the_command(plasmid, here, scratch, job, key, words):
+    here.job("cohort")
+    assert words in plasmid("run", "--job", job, "-o", f"{key}=a", "--", "touch", "a", status=125)
+    assert not (scratch / "a").exists()
+
+
+@pytest.mark.parametrize("key", ["top/../escape", "top//escape", "top/a/"])
+def test_a_key_makes_no_file_outside_its_directory(plasmid, here, scratch, key):
+    here.put(b"A", job=here.job("cohort"), key=key)
+    assert "no file can" in plasmid("get", "plasmid://cohort/top", "-o", "copy", status=1)
+    assert contents_of(scratch) == {}
+
+
+def test_a_job_is_saved_and_loaded(plasmid, here):
+    here.put(b"GATTACA", job=here.job("cohort"), key="k")
+    plasmid("save", "cohort", "night")
+    plasmid("jobs", "--end", "cohort")
+    name = plasmid("load", "night").strip()
+    assert (
+        plasmid("get", f"plasmid://{name}/k") == plasmid("get", "plasmid://cohort/k") == "GATTACA"
+    )
+    assert "no save at day" in plasmid("load", "day", status=1)
