@@ -83,6 +83,11 @@ def test_node_measures_a_shared_read_a_seal_and_small_objects():
     assert min(runs[name][0] for name in names) > 0
 
 
+def test_keys_times_single_calls_and_many():
+    figures = bench("keys --keys 5000")
+    assert figures["seconds_of_a_lookup"] > 0 < figures["seconds_to_end_and_sweep"]
+
+
 def test_catalog_counts_what_jobs_cost_it():
     figures = bench("catalog --nodes 4 --width 3 --rate 20 --duration 1s")
     assert figures["requests_for_a_job"] >= 5
