@@ -12,6 +12,8 @@ Every ref travelled through the user's driver. A shuffle of 500 by 500 pieces to
 - **K4.** Whenever a request ends, by an answer, a timeout, a cancellation or its worker's death, the node asks the catalog to free those of its objects *that no key names*. The catalog executes a node's requests in order, so this comes last. No caller frees an object whose request has had no answer.
 - **K5.** A loser with the winner's size and checksum *mends* it. Its node gives those bytes the old id, frees the loser, and has as many nodes take the object as primaries as the put had. Each hashes a copy that it has already. The put returns once they have confirmed and the steward has heard of a copy, or is silent.
 
+- **K6.** A call of over 16 MiB or an eighth of the store, and any that has found no room, first looks for its keys. It mends what they name from a temporary object of the worker's own, at the object's own holders. If that fails, it is an ordinary put. Without this, a scatter that had filled half the cluster, or its job's quota, could never be run again.
+
 ## What the model found
 Two puts of one key, two failovers and any frees have 2,071 states. Each of five mutations fails within eight steps.
 
@@ -39,7 +41,7 @@ We also expected that a request must not be repeated after its put has given up.
 
 ## What it costs
 - A put with a key waits for a commit, and raises while the catalog is away.
-- A put of a key's own bytes needs their room a second time until the catalog has answered, and sends them twice.
+- A small put of a key's own bytes sends them twice. A large put asks the catalog once more, and if the object's holder has just died, it waits for that verdict.
 - A request has at most 4 MiB, so a call with more keys commits in several parts. To commit a million at once would stall the catalog for seconds.
 - A node that dies between a put and its `FreeUnnamed` leaves an object with no key, until the job ends. So does a worker that dies before it has asked.
 - "The same bytes" means the same size and 64-bit checksum, as everywhere in a ref.

@@ -27,26 +27,6 @@ namespace plasmid {
 
 using Bytes = std::span<const std::byte>;
 
-struct JobOptions {
-  Wait wait{};
-  std::optional<std::uint32_t> copies{};  // The default is 2, or 1 until there is a second node.
-  std::uint64_t quota = 0;                // As in Job.
-  // The job lasts until it is ended, and not only as long as this Client.
-  //
-  // That costs nothing, but is off because nothing then ends the job if its program dies. Turn it
-  // on for work that must survive its driver. See journal/jobs.md.
-  bool detached = false;
-};
-
-struct DrainOptions {
-  Wait wait{};
-  // Drains even if objects will die with their owners on this node, so that a worker cannot hold up
-  // maintenance (no gain was measured). Off because stopping the node then loses those objects.
-  // Turn it on once they are known to be dispensable. See journal/durability.md.
-  bool force = false;
-  std::chrono::nanoseconds patience = std::chrono::minutes(1);  // Gives kTimeout if nothing moves.
-};
-
 // The objects of one owner, wherever they are held.
 struct Owned {
   OwnerId owner{};

@@ -34,7 +34,7 @@ class Store(_native.Store):
             with contextlib.suppress(InvalidArgument, *harmless), Store(path) as store:
                 store.end_job(job)
 
-    # JobOptions in plasmid/client.h says why `detached` is off, and when to turn it on.
+    # JobOptions in plasmid/options.h says why `detached` is off, and when to turn it on.
     def job(
         self,
         label: str,

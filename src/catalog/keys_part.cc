@@ -192,6 +192,7 @@ bool KeysPart::ask(const Call& call, const wire::In<wire::AskKeys>& request) {
   using What = wire::AskKeys::What;
   const Name name{request.job, wire::text_of(request.items)};
   const bool counts = request.what == What::kAwaitCount || request.what == What::kCount;
+  if (request.what == What::kFind) return find_each(call, name);
   if (name.second.size() > kLongestKey || request.what > What::kList ||
       (request.what == What::kList && request.number > name.second.size()) ||
       (counts && request.number == 0)) {
@@ -202,8 +203,8 @@ bool KeysPart::ask(const Call& call, const wire::In<wire::AskKeys>& request) {
   Question question{request.job, std::string(name.second), counts ? request.number : 0};
   const std::optional<Buffer> reply =
       request.what == What::kList ? page_from(name, request.number) : answer_to(question);
-  if (reply || request.what == What::kFind) {
-    host_.send(call.session, call.tag, reply.value_or(key_page_of({})));
+  if (reply) {
+    host_.send(call.session, call.tag, *reply);
     return true;
   }
   if (request.what == What::kCount) {
@@ -213,6 +214,20 @@ bool KeysPart::ask(const Call& call, const wire::In<wire::AskKeys>& request) {
   const auto entry = questions_.try_emplace(std::move(question)).first;
   entry->second.emplace(call.session, call.tag);
   waiting_.emplace(CallId{call.session, call.tag}, entry);
+  return true;
+}
+
+bool KeysPart::find_each(const Call& call, Name names) {
+  if (std::ranges::count(names.second, '\0') >= std::ptrdiff_t{wire::kMostItems}) return false;
+  if (host_.shares().refuses_as_ended(call, names.first)) return true;
+  Buffer records;
+  for (auto& [job, rest] = names; !rest.empty();) {
+    const std::string_view key = rest.substr(0, rest.find('\0'));
+    rest.remove_prefix(std::min(rest.size(), key.size() + 1));
+    if (const Record* found = find({job, key}))
+      wire::append(records, wire::KeyRecord{found->ref, found->tag}, found->key);
+  }
+  host_.send(call.session, call.tag, key_page_of(records));
   return true;
 }
 

@@ -76,6 +76,7 @@ class KeysPart final : public Part {
   void write_row(const ObjectId& row);
 
   bool ask(const Call& call, const wire::In<wire::AskKeys>& request);
+  bool find_each(const Call& call, Name names);
   Buffer page_from(const Name& first, std::size_t prefix_size) const;
   // Nothing while it must wait.
   std::optional<Buffer> answer_to(const Question& question) const;

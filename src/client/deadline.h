@@ -28,6 +28,12 @@ class Deadline {
   }
 
   Time began() const { return began_; }
+  // For a call that is one step of this one.
+  Wait left() const {
+    Wait wait{.interrupted = wait_.interrupted, .before_waiting = wait_.before_waiting};
+    if (until_ != kNever) wait.timeout = std::max(until_ - os::now(), Duration::zero());
+    return wait;
+  }
 
   // When check() should next be called. A fiber need not poll: it is woken when it is cancelled.
   Time wake_at() const {

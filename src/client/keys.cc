@@ -1,7 +1,7 @@
 // The calls that write, look up and list keys.
 #include "client/keys.h"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <algorithm>
 #include <bit>
@@ -10,7 +10,6 @@
 #include "client/client_state.h"
 #include "client/get/getter.h"
 #include "client/put/new_objects.h"
-#include "wire/key_messages.h"
 
 namespace plasmid {
 namespace {
@@ -47,20 +46,8 @@ Result<> check_key(std::string_view key) {
   return fail(ErrorCode::kInvalidArgument, "a key must be UTF-8 text with no NUL");
 }
 
-std::span<const std::string> keys_in(const PutOptions& options) {
-  return options.key ? std::span(&*options.key, 1) : std::span(options.keys);
-}
-
 bool has_same_bytes(const Ref& one, const Ref& other) {
   return one.size == other.size && one.checksum == other.checksum;
-}
-
-Error key_exists(const std::string& key, const Ref& first) {
-  return {ErrorCode::kKeyExists,
-          fmt::format(
-              "key \"{}\" names object {}, which has other bytes; free that to use the key again",
-              key, first.id.to_string()),
-          nullptr, std::make_shared<Ref>(first)};
 }
 
 // Writes one call's keys, in as few requests as the catalog takes.
@@ -186,16 +173,10 @@ void KeyWriter::mend(std::span<const std::size_t> twins) {
     items.push_back({(*views[i])->offset, results_[twins[i]]->ref, refs[i]});
     places.push_back(twins[i]);
   }
-  Call call(*session_);
-  call.send(wire::Mend{0, job_}, items);
-  const auto outcomes = call.wait_for<wire::Done>(deadline_, items.size());
+  const std::vector<Result<>> mended = mend_objects(*session_, job_, items, deadline_);
   for (std::size_t i = 0; i < items.size(); ++i) {
-    if (!outcomes) {
-      results_[places[i]] = fail(outcomes.error());
-    } else if (const Failure& failure = (*outcomes)[i].failure;
-               failure && failure.code != ErrorCode::kObjectFreed) {
-      results_[places[i]] = fail(describe(failure, items[i].ref.id));
-    }
+    if (!mended[i] && mended[i].error().code != ErrorCode::kObjectFreed)
+      results_[places[i]] = fail(mended[i].error());
   }
 }
 
@@ -240,6 +221,36 @@ Result<KeysFound> await_keys(Session& session, wire::AskKeys ask, std::string_vi
 }
 
 }  // namespace
+
+Error key_exists(const std::string& key, const Ref& first) {
+  return {ErrorCode::kKeyExists,
+          fmt::format(
+              "key \"{}\" names object {}, which has other bytes; free that to use the key again",
+              key, first.id.to_string()),
+          nullptr, std::make_shared<Ref>(first)};
+}
+
+Result<std::vector<Keyed>> find_keys(Session& session, JobId job,
+                                     std::span<const std::string_view> keys, Deadline& deadline) {
+  const std::string text = fmt::to_string(fmt::join(keys, std::string_view("\0", 1)));
+  return ask_about_keys(session, {0, job, What::kFind}, text, deadline).map([](KeysFound found) {
+    return std::move(found.keys);
+  });
+}
+
+std::vector<Result<>> mend_objects(Session& session, JobId job,
+                                   std::span<const wire::Mending> items, Deadline& deadline) {
+  Call call(session);
+  call.send(wire::Mend{0, job}, items);
+  const auto outcomes = call.wait_for<wire::Done>(deadline, items.size());
+  if (!outcomes) return {items.size(), Result<>(fail(outcomes.error()))};
+  std::vector<Result<>> results(items.size());
+  for (std::size_t i = 0; i < items.size(); ++i) {
+    if (const Failure& failure = (*outcomes)[i].failure)
+      results[i] = fail(describe(failure, items[i].ref.id));
+  }
+  return results;
+}
 
 Result<> check_keys(const PutOptions& options, std::size_t objects) {
   const std::span<const std::string> keys = keys_in(options);

@@ -1,12 +1,18 @@
-// The step that follows a put with keys, once its copies are confirmed.
+// What puts with keys are made of.
 #pragma once
 
 #include <memory>
 #include <span>
 
+#include "client/put/sources.h"
 #include "client/session.h"
+#include "wire/key_messages.h"
 
 namespace plasmid {
+
+inline std::span<const std::string> keys_in(const PutOptions& options) {
+  return options.key ? std::span(&*options.key, 1) : std::span(options.keys);
+}
 
 // Whether the options have no keys, or good ones for that many objects.
 Result<> check_keys(const PutOptions& options, std::size_t objects);
@@ -15,5 +21,17 @@ Result<> check_keys(const PutOptions& options, std::size_t objects);
 // error. From here on, the caller frees none of them. REQUIRES: check_keys()
 void attach_keys(const std::shared_ptr<Session>& session, const PutOptions& options,
                  std::span<Result<Ref>> made, Deadline& deadline);
+
+// A whole put or scatter.
+std::vector<Result<Ref>> save_with_keys(Client& client, const std::shared_ptr<Session>& session,
+                                        const Sources& sources, std::span<const Address> homes,
+                                        const PutOptions& options);
+
+// Those that exist, in the same order.
+Result<std::vector<Keyed>> find_keys(Session& session, JobId job,
+                                     std::span<const std::string_view> keys, Deadline& deadline);
+std::vector<Result<>> mend_objects(Session& session, JobId job,
+                                   std::span<const wire::Mending> items, Deadline& deadline);
+Error key_exists(const std::string& key, const Ref& first);
 
 }  // namespace plasmid

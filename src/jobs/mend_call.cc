@@ -36,17 +36,30 @@ MendCall::~MendCall() {
   transfer_.pushes().abandon(*order_);
 }
 
-// The twin's holders have just shown that they answer, and have just been given its room back.
+// A twin's holders have just shown that they answer, and have just been given its room back. The
+// object's own need no room, if they still have it.
 void MendCall::choose_takers(Item& item, const Ref& twin) {
   const std::size_t copies = std::max<std::size_t>(copies_of(twin.id.owner), 1);
   const Ring& ring = cluster_.roster.ring();
   item.takers = ring.line(twin.home, item.ref.id.number, copies + Ring::kPartners);
   std::ranges::stable_partition(item.takers,
                                 [&](const Address& taker) { return twin.is_second(taker); });
-  item.takers.insert(item.takers.begin(), twin.home);
+  const wire::RosterEntry* home = ring.find(twin.home);
+  if (twin.id != item.ref.id || (home != nullptr && home->health == wire::Health::kUp) ||
+      twin.home == context_.settings.self)
+    item.takers.insert(item.takers.begin(), twin.home);
   item.takers.resize(std::min(item.takers.size(), copies + kSpareTakers));
   item.lacking = std::min(copies, item.takers.size());
-  item.spare = twin.has_second() ? 0 : item.lacking - 1;
+  if (twin.id != item.ref.id) {
+    item.spare = twin.has_second() ? 0 : item.lacking - 1;
+    return;
+  }
+  // No put has shown that fewer will do.
+  const wire::JobInfo* job = worker_.tools().jobs->ledger().living(job_);
+  const bool is_alone =
+      job != nullptr && job->has_default_copies != 0 && ring.members().size() <= 1;
+  if (item.lacking < (is_alone ? 1 : copies))
+    item.outcome = {ErrorCode::kNodeUnreachable, Cause::kTooFewNodes, context_.settings.self};
 }
 
 // The description lets each holder learn that the object has been freed meanwhile, even if the

@@ -52,7 +52,7 @@ struct AskKeys {
   static constexpr std::uint32_t kKind = 503;
   using Item = char;
   enum class What : std::uint64_t {
-    kFind,        // That key, or nothing.
+    kFind,        // Those that exist, of up to kMostItems keys with a NUL between each two.
     kAwait,       // That key, once it exists.
     kAwaitCount,  // Nothing, once `number` keys begin with the text.
     kCount,       // Nothing, at once, or kTimeout if fewer do.
@@ -80,9 +80,9 @@ struct FreeUnnamed {
 };
 
 struct Mending {
-  std::uint64_t offset;  // Of the worker's view of `twin`.
+  std::uint64_t offset;  // Of the worker's view of those bytes.
   Ref ref;               // What the key names.
-  Ref twin;              // A new object of the same bytes, whose holders are tried first.
+  Ref twin;              // A new object of the same bytes, or `ref`. Its holders are tried first.
 };
 
 // A worker to its node: "Save these objects again, from these bytes." Answered by Done.

@@ -15,8 +15,8 @@ namespace {
 
 class Loader {
  public:
-  Loader(Client& client, Session& session, Place& place, Patience& patience, const SavedJob& saved)
-      : client_(client), session_(session), place_(place), patience_(patience), saved_(saved) {
+  Loader(Client& client, Session& session, Place& place, Deadline& deadline, const SavedJob& saved)
+      : client_(client), session_(session), place_(place), deadline_(deadline), saved_(saved) {
     for (const Address& node : shuffles::members_up(session)) loads_.emplace(0, node);
   }
 
@@ -38,7 +38,7 @@ class Loader {
   Client& client_;
   Session& session_;
   Place& place_;
-  Patience& patience_;
+  Deadline& deadline_;
   const SavedJob& saved_;
   std::priority_queue<Load, std::vector<Load>, std::greater<>> loads_;
 };
@@ -68,7 +68,7 @@ Result<std::vector<Ref>> Loader::load(const Job& job, const SavedPack& pack,
   if (!rest.empty()) return damaged(name, "is too long");
   std::vector<Ref> refs;
   for (const Result<Ref>& made :
-       client_.scatter(buffers, homes, {.wait = patience_.left(), .job = job})) {
+       client_.scatter(buffers, homes, {.wait = deadline_.left(), .job = job})) {
     if (!made) return fail(made.error());
     if (made->checksum != pack.objects[refs.size()].checksum) return damaged(name, "is damaged");
     refs.push_back(*made);
@@ -82,7 +82,7 @@ Result<> Loader::fill(const Job& job) {
       std::vector<KeyWrite> writes;
       for (const SavedObject& object : pack.objects)
         writes.push_back({object.key, refs[writes.size()], object.tag});
-      return client_.write_keys(job, writes, patience_.left());
+      return client_.write_keys(job, writes, deadline_.left());
     });
     if (!named) return fail(named.error());
   }
@@ -97,7 +97,7 @@ Result<> Loader::load_shuffle(const Job& job, const SavedShuffle& saved) {
   if (saved.groups == 0 ||
       saved.groups > std::min<std::uint64_t>(saved.partitions, wire::kMostNodes))
     return damaged(kManifestName, "makes no sense");
-  ShuffleOptions options{patience_.left(), static_cast<std::uint32_t>(saved.producers),
+  ShuffleOptions options{deadline_.left(), static_cast<std::uint32_t>(saved.producers),
                          static_cast<std::uint32_t>(saved.partitions)};
   const std::vector<Address> members = shuffles::members_up(session_);
   for (std::size_t group = 0; group < saved.groups; ++group)
@@ -110,7 +110,7 @@ Result<> Loader::load_shuffle(const Job& job, const SavedShuffle& saved) {
     if (!refs) return fail(refs.error());
     objects.insert(objects.end(), refs->begin(), refs->end());
   }
-  const Wait wait = patience_.left();
+  const Wait wait = deadline_.left();
   shuffles::Steps steps(client_, *shuffle, wait);
   for (const SavedProducer& producer : saved.written) {
     std::vector<Ref> manifest;
@@ -128,7 +128,7 @@ Result<> Loader::load_shuffle(const Job& job, const SavedShuffle& saved) {
 Result<> Loader::detach(const Job& job) {
   Call call(session_);
   call.send(wire::DetachJob{0, job.id}, saved_.label);
-  return call.wait_for<wire::Done>(patience_.deadline(), 0).map([&](auto /*none*/) {
+  return call.wait_for<wire::Done>(deadline_, 0).map([&](auto /*none*/) {
     session_.set_own_job(job.id, false);
   });
 }
@@ -151,17 +151,17 @@ Result<SavedJob> read_manifest(Place& place, const std::string& url) {
 namespace plasmid {
 
 Result<Job> Client::load(const std::string& url, const Wait& wait) {
-  archive::Patience patience(wait);
-  const auto place = archive::Place::at(url, patience.deadline());
+  Deadline deadline(wait);
+  const auto place = archive::Place::at(url, deadline);
   const auto saved =
       place.and_then([&](const auto& at) { return archive::read_manifest(*at, url); });
   if (!saved) return fail(saved.error());
-  JobOptions options{.wait = patience.left(), .quota = saved->quota};
+  JobOptions options{.wait = deadline.left(), .quota = saved->quota};
   if (saved->copies != 0) options.copies = static_cast<std::uint32_t>(saved->copies);
   const std::string meanwhile = ("loading " + saved->label).substr(0, Job::kLongestLabel);
   Result<Job> made = job(meanwhile, options);
   if (!made) return made;
-  archive::Loader loader(*this, *state_->session, **place, patience, *saved);
+  archive::Loader loader(*this, *state_->session, **place, deadline, *saved);
   const Result<> loaded = loader.fill(*made).and_then([&] { return loader.detach(*made); });
   if (!loaded) {
     std::ignore =

@@ -30,21 +30,4 @@ class Place {
   std::string prefix_;
 };
 
-// One timeout for all the calls of a save or a load.
-class Patience {
- public:
-  explicit Patience(const Wait& wait) : wait_(wait) {}
-
-  Deadline& deadline() { return deadline_; }
-  Wait left() const {
-    Wait wait{.interrupted = wait_.interrupted, .before_waiting = wait_.before_waiting};
-    if (wait_.timeout) wait.timeout = *wait_.timeout - (os::now() - deadline_.began());
-    return wait;
-  }
-
- private:
-  const Wait& wait_;
-  Deadline deadline_{wait_};
-};
-
 }  // namespace plasmid::archive

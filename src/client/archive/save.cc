@@ -21,8 +21,8 @@ struct ToSave {
 
 class Saver {
  public:
-  Saver(Client& client, Session& session, Place& place, Patience& patience)
-      : client_(client), session_(session), place_(place), patience_(patience) {}
+  Saver(Client& client, Session& session, Place& place, Deadline& deadline)
+      : client_(client), session_(session), place_(place), deadline_(deadline) {}
 
   Result<> save(const Job& job);
 
@@ -38,7 +38,7 @@ class Saver {
   Client& client_;
   Session& session_;
   Place& place_;
-  Patience& patience_;
+  Deadline& deadline_;
   SavedJob saved_{.id = os::unpredictable<std::uint64_t>()};
 };
 
@@ -68,7 +68,7 @@ Result<> Saver::save(const Job& job) {
 Result<std::vector<wire::JobInfo>> Saver::list_family(JobId job) {
   Call call(session_);
   call.send(wire::ListFamily{0, job});
-  return call.wait_for<wire::JobList>(patience_.deadline(), std::nullopt).map([](auto totals) {
+  return call.wait_for<wire::JobList>(deadline_, std::nullopt).map([](auto totals) {
     std::vector<wire::JobInfo> family;
     for (const wire::JobTotal& total : totals) family.push_back(total.job);
     return family;
@@ -94,9 +94,9 @@ Result<> Saver::save_packs(const Job& job) {
 
 // The keys are read last, so that an object which is getting its key is not saved without it.
 Result<> Saver::save_own(const Job& job) {
-  const Result<std::vector<Ref>> refs = client_.refs(job, patience_.left());
+  const Result<std::vector<Ref>> refs = client_.refs(job, deadline_.left());
   if (!refs) return fail(refs.error());
-  Result<std::vector<Keyed>> keys = client_.keys(job, {}, patience_.left());
+  Result<std::vector<Keyed>> keys = client_.keys(job, {}, deadline_.left());
   if (!keys) return fail(keys.error());
   Set<ObjectId> named;
   for (const Keyed& each : *keys) named.insert(each.ref.id);
@@ -118,7 +118,7 @@ Result<> Saver::save_own(const Job& job) {
 
 // Only the attempts that have won are saved. The layout and the index are made anew.
 Result<> Saver::save_shuffle(const Job& child) {
-  const Result<std::vector<Keyed>> keys = client_.keys(child, {}, patience_.left());
+  const Result<std::vector<Keyed>> keys = client_.keys(child, {}, deadline_.left());
   if (!keys) return fail(keys.error());
   const auto layout = std::ranges::find(*keys, shuffles::kLayoutKey, &Keyed::key);
   if (layout == keys->end()) return {};
@@ -127,7 +127,7 @@ Result<> Saver::save_shuffle(const Job& child) {
   std::vector<ToSave> objects;
   for (const Keyed& each : *keys) {
     if (!each.key.starts_with(shuffles::kManifestPrefix)) continue;
-    const Result<View> manifest = client_.get(each.ref, {patience_.left()});
+    const Result<View> manifest = client_.get(each.ref, {deadline_.left()});
     if (!manifest) return fail(manifest.error());
     SavedProducer& producer = shuffle.written.emplace_back(SavedProducer{each.key, each.tag});
     const std::vector<Ref> packs = shuffles::load_all<Ref>(manifest->bytes());
@@ -162,7 +162,7 @@ Result<> Saver::write(std::span<const ToSave> objects, bool may_be_freed,
   std::optional<Result<PendingGet>> ahead;
   for (auto next = take_pack(objects); !next.empty();) {
     Result<PendingGet> get = ahead ? *std::exchange(ahead, {}) : start_get(next);
-    const auto views = get.and_then([&](PendingGet& open) { return open.wait(patience_.left()); });
+    const auto views = get.and_then([&](PendingGet& open) { return open.wait(deadline_.left()); });
     if (!views) return fail(views.error());
     SavedPack& pack = packs.emplace_back(SavedPack{saved_.pack_count++});
     std::vector<Bytes> parts;
@@ -188,9 +188,9 @@ Result<> Saver::write(std::span<const ToSave> objects, bool may_be_freed,
 namespace plasmid {
 
 Result<> Client::save(const Job& job, const std::string& url, const Wait& wait) {
-  archive::Patience patience(wait);
-  return archive::Place::at(url, patience.deadline()).and_then([&](const auto& place) {
-    return archive::Saver(*this, *state_->session, *place, patience).save(job);
+  Deadline deadline(wait);
+  return archive::Place::at(url, deadline).and_then([&](const auto& place) {
+    return archive::Saver(*this, *state_->session, *place, deadline).save(job);
   });
 }
 

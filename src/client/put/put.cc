@@ -382,14 +382,11 @@ class BatchWriter {
   bool must_start_again_ = false;
 };
 
-std::vector<Result<Ref>> save_objects(const std::shared_ptr<Session>& session, Sources sources,
-                                      std::span<const Address> homes, const PutOptions& options) {
-  if (const Result<> valid = check_keys(options, homes.size()); !valid)
-    return {homes.size(), Result<Ref>(fail(valid.error()))};
-  Deadline deadline(options.wait);
-  std::vector<Result<Ref>> made = BatchWriter(*session, sources, homes, options).run();
-  attach_keys(session, options, made, deadline);
-  return made;
+std::vector<Result<Ref>> save_objects(Client& client, const std::shared_ptr<Session>& session,
+                                      Sources sources, std::span<const Address> homes,
+                                      const PutOptions& options) {
+  if (!keys_in(options).empty()) return save_with_keys(client, session, sources, homes, options);
+  return BatchWriter(*session, sources, homes, options).run();
 }
 
 Result<> check_one_node_each(std::size_t buffers, std::size_t nodes) {
@@ -407,7 +404,7 @@ std::vector<Result<Ref>> Client::scatter(std::span<const Bytes> buffers,
   if (const auto fits = check_one_node_each(buffers.size(), nodes.size()); !fits) {
     return {buffers.size(), Result<Ref>(fail(fits.error()))};
   }
-  return save_objects(state_->session, Sources::each_of(buffers), nodes, options);
+  return save_objects(*this, state_->session, Sources::each_of(buffers), nodes, options);
 }
 
 std::vector<Result<Ref>> Client::put_many(std::span<const Bytes> buffers,
@@ -430,7 +427,7 @@ std::vector<Result<Ref>> Client::scatter_joined(std::span<const std::span<const 
   if (const auto fits = check_one_node_each(objects.size(), nodes.size()); !fits) {
     return {objects.size(), Result<Ref>(fail(fits.error()))};
   }
-  return save_objects(state_->session, Sources::each_joined(objects), nodes, options);
+  return save_objects(*this, state_->session, Sources::each_joined(objects), nodes, options);
 }
 
 struct PendingPut::State {

@@ -19,6 +19,10 @@ class Sources {
   static Sources joined(Parts parts) { return {{}, parts, {}}; }
   static Sources each_joined(std::span<const Parts> objects) { return {{}, {}, objects}; }
 
+  Parts parts_of(std::size_t index) const {
+    if (!buffers_.empty()) return buffers_.subspan(index, 1);
+    return objects_.empty() ? only_ : objects_[index];
+  }
   std::uint64_t size(std::size_t index) const {
     if (!buffers_.empty()) return buffers_[index].size();
     std::uint64_t sum = 0;
@@ -50,8 +54,6 @@ class Sources {
  private:
   Sources(std::span<const Bytes> buffers, Parts only, std::span<const Parts> objects)
       : buffers_(buffers), only_(only), objects_(objects) {}
-
-  Parts parts_of(std::size_t index) const { return objects_.empty() ? only_ : objects_[index]; }
 
   // At most one of these is not empty.
   std::span<const Bytes> buffers_;

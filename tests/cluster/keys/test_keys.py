@@ -117,6 +117,24 @@ def test_a_repeated_scatter_may_be_larger_than_its_nodes_store(start_cluster):
 
 
 @pytest.mark.parametrize(
+    ("count", "size", "quota"), [(1, 11 * MIB, None), (44, 256 * KIB, None), (2, 500, 1024)]
+)
+@pytest.mark.parametrize("nodes", [1, 2])
+def test_a_repeated_put_needs_no_room_for_a_second_object(start_cluster, nodes, count, size, quota):
+    store = start_cluster(nodes, store="16MiB", full_timeout="10m").connect(0)
+    job = store.job("cohort", quota=quota)
+    buffers, keys = [pattern(index, size) for index in range(count)], list(map(str, range(count)))
+    refs = store.put_many(buffers, job=job, keys=keys)
+    assert store.put_many(buffers, job=job, keys=keys) == refs
+    for other in (pattern(99, size), buffers[0] + b"!"):
+        with pytest.raises(plasmid.KeyExists) as raised:
+            store.put_many([other, *buffers[1:]], job=job, keys=keys)
+        assert [raised.value.ref, *raised.value.results[1:]] == refs
+    assert set(store.refs(job)) == set(refs)
+    wait_until(lambda: store.stats()["objects"] == count, "nothing else is left")
+
+
+@pytest.mark.parametrize(
     ("key", "error", "words"),
     [
         ("", plasmid.InvalidArgument, "empty"),

@@ -22,7 +22,7 @@ def kill_holders(cluster, store, ref) -> list:
     return holders
 
 
-@pytest.mark.parametrize("size", [KIB, 2 * MIB])
+@pytest.mark.parametrize("size", [KIB, 2 * MIB, 9 * MIB])
 @pytest.mark.parametrize("copies", [1, 2])
 @pytest.mark.parametrize("is_known", [False, True], ids=["at once", "after the verdict"])
 def test_the_same_bytes_bring_back_an_object_that_has_lost_all_copies(
@@ -63,7 +63,7 @@ def test_a_founder_that_lives_lists_a_mended_object_again(start_cluster):
     wait_until(lambda: store.jobs()[0].lost == 0, "nothing is counted as lost")
 
 
-@pytest.mark.parametrize("size", [KIB, 2 * MIB])
+@pytest.mark.parametrize("size", [KIB, 2 * MIB, 9 * MIB])
 def test_the_same_bytes_replace_damaged_copies(start_cluster, size):
     cluster = start_cluster(2, timeout=TIMEOUT)
     store, data = cluster.connect(0), pattern(1, size)

@@ -97,7 +97,10 @@ void KeyCalls::mend(Object& first, const Object& twin, std::uint64_t offset,
   Presence& here = world_.catalog.presence(first, node);
   here.was_damaged = here.was_damaged || twin.presences.at(node).was_damaged;
   here.may_look_wrong = here.may_look_wrong || twin.presences.at(node).may_look_wrong;
-  const std::uint64_t wanted = twin.ref.has_second() ? twin.copies : 1;
+  const bool is_in_place = world_.run.dice.one_in(3);  // As for a put that has made no twin.
+  const std::uint64_t wanted = is_in_place             ? first.owner.copies
+                               : twin.ref.has_second() ? twin.owner.copies
+                                                       : 1;
   const auto on_done = [=, this, &first,
                         start = world_.run.now()](const wire::In<wire::Done>& done) {
     world_.jobs.judge_mend(first, wanted, done.items[0].failure, node, start);
@@ -105,7 +108,7 @@ void KeyCalls::mend(Object& first, const Object& twin, std::uint64_t offset,
   };
   const JobRecord& job = *first.owner.job;
   wire::append(client_.outbox(), wire::Mend{await<wire::Done>(job, on_done, [] {}), job.id},
-               std::array{wire::Mending{offset, first.ref, twin.ref}});
+               std::array{wire::Mending{offset, first.ref, is_in_place ? first.ref : twin.ref}});
 }
 
 wire::Tag KeyCalls::look_up(JobRecord& job, const std::string& key, bool waits,

@@ -1,0 +1,184 @@
+// Puts with keys. Most simply save their objects and then ask for the keys. But a call that is run
+// again must not need room for everything twice. So one that is large, or has found no room, looks
+// for its keys, and mends what they name where that is.
+#include <algorithm>
+#include <numeric>
+
+#include "client/client_state.h"
+#include "client/get/getter.h"
+#include "client/keys.h"
+#include "client/put/new_objects.h"
+
+namespace plasmid {
+namespace {
+
+class KeyedPut {
+ public:
+  KeyedPut(Client& client, std::shared_ptr<Session> session, const Sources& sources,
+           std::span<const Address> homes, const PutOptions& options)
+      : client_(client),
+        session_(std::move(session)),
+        sources_(sources),
+        homes_(homes),
+        options_(options),
+        results_(homes.size()),
+        is_settled_(homes.size()) {}
+
+  std::vector<Result<Ref>> run();
+
+ private:
+  struct Repeat {
+    std::size_t index;
+    Ref first;
+  };
+
+  void save_the_rest();
+  void settle_repeats(std::span<const std::size_t> indexes);
+  void mend(std::span<const Repeat> repeats);
+  std::vector<Pinned> view(std::span<const Repeat> repeats);
+  bool has_bytes(std::size_t index, Bytes bytes) const;
+  void settle(std::size_t index, Result<Ref> result) {
+    results_[index] = std::move(result);
+    is_settled_[index] = true;
+  }
+
+  Client& client_;
+  std::shared_ptr<Session> session_;
+  const Sources& sources_;
+  std::span<const Address> homes_;
+  const PutOptions& options_;
+  const std::span<const std::string> keys_ = keys_in(options_);
+  const std::uint64_t most_at_once_ = session_->capacity() / 8;
+  Deadline deadline_{options_.wait};
+  std::vector<Result<Ref>> results_;
+  std::vector<bool> is_settled_;
+};
+
+std::vector<Result<Ref>> KeyedPut::run() {
+  std::vector<std::size_t> indexes(homes_.size());
+  std::iota(indexes.begin(), indexes.end(), 0);
+  std::uint64_t bytes = 0;
+  for (const std::size_t index : indexes) bytes += sources_.footprint(index);
+  const bool is_large = bytes > std::min(most_at_once_, 16 * kMiB);
+  if (is_large) settle_repeats(indexes);
+  save_the_rest();
+  std::erase_if(indexes, [&](std::size_t index) {
+    return results_[index] || results_[index].error().code != ErrorCode::kStoreFull;
+  });
+  if (!is_large) settle_repeats(indexes);
+  return std::move(results_);
+}
+
+void KeyedPut::save_the_rest() {
+  std::vector<std::size_t> rest;
+  std::vector<Sources::Parts> objects;
+  std::vector<Address> homes;
+  PutOptions options{deadline_.left(), options_.copies, options_.detached, options_.job};
+  std::vector<std::string> keys;
+  for (std::size_t index = 0; index < homes_.size(); ++index) {
+    if (is_settled_[index]) continue;
+    rest.push_back(index);
+    objects.push_back(sources_.parts_of(index));
+    homes.push_back(homes_[index]);
+    keys.push_back(keys_[index]);
+  }
+  std::vector<Result<Ref>> made = client_.scatter_joined(objects, homes, options);
+  options.keys = std::move(keys);
+  attach_keys(session_, options, made, deadline_);
+  for (std::size_t i = 0; i < rest.size(); ++i) results_[rest[i]] = std::move(made[i]);
+}
+
+// Whatever goes wrong here is left to an ordinary put. So are more copies than the first had.
+void KeyedPut::settle_repeats(std::span<const std::size_t> indexes) {
+  constexpr std::size_t kMostInQuestion = 2048;
+  while (!indexes.empty()) {
+    const auto some = indexes.first(std::min(indexes.size(), kMostInQuestion));
+    indexes = indexes.subspan(some.size());
+    std::vector<std::string_view> keys;
+    for (const std::size_t index : some) keys.emplace_back(keys_[index]);
+    const auto found = find_keys(*session_, options_.job->id, keys, deadline_);
+    if (!found) return;
+    std::vector<Repeat> repeats;
+    std::uint64_t bytes = 0;
+    auto next = found->begin();
+    for (const std::size_t index : some) {
+      if (next == found->end() || next->key != keys_[index]) continue;
+      const Ref& first = (next++)->ref;
+      if (first.size != sources_.size(index)) settle(index, fail(key_exists(keys_[index], first)));
+      if (is_settled_[index] || options_.copies > copies_of(first.id.owner)) continue;
+      if ((bytes += first.size) > most_at_once_) {
+        mend(std::exchange(repeats, {}));
+        bytes = first.size;
+      }
+      repeats.push_back({index, first});
+    }
+    mend(repeats);
+  }
+}
+
+bool KeyedPut::has_bytes(std::size_t index, Bytes bytes) const {
+  return std::ranges::all_of(sources_.parts_of(index), [&](Bytes part) {
+    return std::ranges::equal(part,
+                              std::exchange(bytes, bytes.subspan(part.size())).first(part.size()));
+  });
+}
+
+// Views of the call's bytes in the store, as this worker's own objects, which no job's quota
+// counts. A large object that is here already may not fit twice, and serves itself. Those of other
+// bytes are settled.
+std::vector<Pinned> KeyedPut::view(std::span<const Repeat> repeats) {
+  const auto& [index, first] = repeats.front();
+  const auto get = [&](std::span<const Ref> refs) {
+    Getter getter(session_, refs, true, Getter::Purpose::kAdopt);
+    return getter.take(getter.wait(deadline_));
+  };
+  if (first.size > most_at_once_ && client_.contains(first, deadline_.left()).value_or(false)) {
+    std::vector<Pinned> own = get(std::span(&first, 1));
+    if (own.front() && !has_bytes(index, (*own.front())->stored.first(first.size)))
+      settle(index, fail(key_exists(keys_[index], first)));
+    if (own.front()) return own;
+  }
+  std::vector<Sources::Parts> objects;
+  for (const Repeat& repeat : repeats) objects.push_back(sources_.parts_of(repeat.index));
+  const std::vector<Result<Ref>> made = client_.put_many_joined(objects, {deadline_.left()});
+  std::vector<Ref> refs;
+  for (const Result<Ref>& each : made) {
+    if (each) refs.push_back(*each);
+  }
+  std::vector<Pinned> views = refs.size() == made.size() ? get(refs) : std::vector<Pinned>();
+  abandon_saved(*session_, made);
+  for (std::size_t i = 0; i < views.size(); ++i) {
+    if (refs[i].checksum != repeats[i].first.checksum)
+      settle(repeats[i].index, fail(key_exists(keys_[repeats[i].index], repeats[i].first)));
+  }
+  return views;
+}
+
+void KeyedPut::mend(std::span<const Repeat> repeats) {
+  if (repeats.empty()) return;
+  const std::vector<Pinned> views = view(repeats);
+  std::vector<wire::Mending> items;
+  std::vector<std::size_t> indexes;
+  for (std::size_t i = 0; i < views.size(); ++i) {
+    if (!views[i] || is_settled_[repeats[i].index]) continue;
+    items.push_back({(*views[i])->offset, repeats[i].first, repeats[i].first});
+    indexes.push_back(repeats[i].index);
+  }
+  const std::vector<Result<>> mended = mend_objects(*session_, options_.job->id, items, deadline_);
+  for (std::size_t i = 0; i < items.size(); ++i) {
+    if (mended[i]) settle(indexes[i], items[i].ref);
+  }
+}
+
+}  // namespace
+
+std::vector<Result<Ref>> save_with_keys(Client& client, const std::shared_ptr<Session>& session,
+                                        const Sources& sources, std::span<const Address> homes,
+                                        const PutOptions& options) {
+  const Result<> valid =
+      check_options(*session, options).and_then([&] { return check_keys(options, homes.size()); });
+  if (!valid) return {homes.size(), Result<Ref>(fail(valid.error()))};
+  return KeyedPut(client, session, sources, homes, options).run();
+}
+
+}  // namespace plasmid
