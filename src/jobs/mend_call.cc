@@ -42,8 +42,9 @@ void MendCall::choose_takers(Item& item, const Ref& twin) {
   const std::size_t copies = std::max<std::size_t>(copies_of(twin.id.owner), 1);
   const Ring& ring = cluster_.roster.ring();
   item.takers = ring.line(twin.home, item.ref.id.number, copies + Ring::kPartners);
-  std::ranges::stable_partition(item.takers,
-                                [&](const Address& taker) { return twin.is_second(taker); });
+  const auto second = std::ranges::find_if(
+      item.takers, [&](const Address& taker) { return twin.is_second(taker); });
+  if (second != item.takers.end()) std::rotate(item.takers.begin(), second, second + 1);
   const wire::RosterEntry* home = ring.find(twin.home);
   if (twin.id != item.ref.id || (home != nullptr && home->health == wire::Health::kUp) ||
       twin.home == context_.settings.self)
@@ -162,6 +163,7 @@ void MendCall::flush() {
     return enlist(worker_.tools().throttles, static_cast<Deferred&>(*this));
   unlink();
   std::vector<wire::Outcome> outcomes;
+  outcomes.reserve(items_.size());
   for (const Item& item : items_) outcomes.push_back({0, item.outcome});
   reply<wire::Done>(outcomes);
 }

@@ -75,7 +75,7 @@ Result<SavedJob> SavedJob::decode(Bytes bytes) {
   }
   Bytes rest = bytes.first(end).subspan(first_line().size());
   SavedJob job;
-  if (!decode_field(rest, job) || !rest.empty()) return damaged;
+  if (!decode_field(rest, job) || !rest.empty() || job.pack_count > bytes.size()) return damaged;
   return job;
 }
 

@@ -80,6 +80,7 @@ Result<> Loader::fill(const Job& job) {
   for (const SavedPack& pack : saved_.packs) {
     const auto named = load(job, pack, {}).and_then([&](const std::vector<Ref>& refs) {
       std::vector<KeyWrite> writes;
+      writes.reserve(refs.size());
       for (const SavedObject& object : pack.objects)
         writes.push_back({object.key, refs[writes.size()], object.tag});
       return client_.write_keys(job, writes, deadline_.left());
@@ -122,7 +123,7 @@ Result<> Loader::load_shuffle(const Job& job, const SavedShuffle& saved) {
         steps.put_and_name(std::as_bytes(std::span(manifest)), producer.key, producer.tag);
     if (!named) return fail(named.error());
   }
-  return steps.renew_index_if_complete();
+  return saved.written.size() == saved.producers ? steps.renew_index_if_complete() : Result<>();
 }
 
 Result<> Loader::detach(const Job& job) {

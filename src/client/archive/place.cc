@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <filesystem>
 
+#include "base/units.h"
 #include "datasets/client/buckets.h"
 #include "os/fd.h"
 
@@ -104,12 +105,12 @@ class BucketPlace final : public Place {
       const Result<std::optional<s3::Object>> object = bucket.find(key);
       if (!object || !*object) return object.map([](const auto& /*none*/) {});
       const MutableBytes room = bytes.emplace((*object)->size);
-      const s3::Bucket::Sink take = [&](std::uint64_t offset, Bytes piece) {
+      const auto take = [&](std::uint64_t offset, Bytes piece) {
         copy_bytes(piece, room.subspan(offset));
         return Result<>();
       };
-      const Result<bool> is_same =
-          bucket.download(std::span(&**object, 1), [&](std::size_t /*object*/) { return take; });
+      const Result<bool> is_same = bucket.download(
+          std::span(&**object, 1), [&](std::size_t /*object*/) { return s3::Bucket::Sink(take); });
       if (!is_same || *is_same) return is_same.map([](bool /*is_same*/) {});
       return fail(ErrorCode::kSystem, url_of(name) + " has changed while it was read: try again");
     };

@@ -44,6 +44,7 @@ class Saver {
 
 std::vector<std::string> pack_names_of(const SavedJob& job) {
   std::vector<std::string> names;
+  names.reserve(job.pack_count);
   for (std::uint64_t number = 0; number < job.pack_count; ++number)
     names.push_back(job.name_of({number}));
   return names;

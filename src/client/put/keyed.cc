@@ -33,7 +33,7 @@ class KeyedPut {
   };
 
   void save_the_rest();
-  void settle_repeats(std::span<const std::size_t> indexes);
+  Result<> settle_repeats(std::span<const std::size_t> indexes);
   void mend(std::span<const Repeat> repeats);
   std::vector<Pinned> view(std::span<const Repeat> repeats);
   bool has_bytes(std::size_t index, Bytes bytes) const;
@@ -60,12 +60,16 @@ std::vector<Result<Ref>> KeyedPut::run() {
   std::uint64_t bytes = 0;
   for (const std::size_t index : indexes) bytes += sources_.footprint(index);
   const bool is_large = bytes > std::min(most_at_once_, 16 * kMiB);
-  if (is_large) settle_repeats(indexes);
+  if (const Result<> looked = is_large ? settle_repeats(indexes) : Result<>(); !looked) {
+    for (const std::size_t index : indexes) {
+      if (!is_settled_[index]) settle(index, fail(looked.error()));
+    }
+  }
   save_the_rest();
   std::erase_if(indexes, [&](std::size_t index) {
     return results_[index] || results_[index].error().code != ErrorCode::kStoreFull;
   });
-  if (!is_large) settle_repeats(indexes);
+  if (!is_large) std::ignore = settle_repeats(indexes);
   return std::move(results_);
 }
 
@@ -88,8 +92,8 @@ void KeyedPut::save_the_rest() {
   for (std::size_t i = 0; i < rest.size(); ++i) results_[rest[i]] = std::move(made[i]);
 }
 
-// Whatever goes wrong here is left to an ordinary put. So are more copies than the first had.
-void KeyedPut::settle_repeats(std::span<const std::size_t> indexes) {
+// An object that cannot be mended is left to an ordinary put, as is one that is to get more copies.
+Result<> KeyedPut::settle_repeats(std::span<const std::size_t> indexes) {
   constexpr std::size_t kMostInQuestion = 2048;
   while (!indexes.empty()) {
     const auto some = indexes.first(std::min(indexes.size(), kMostInQuestion));
@@ -97,7 +101,7 @@ void KeyedPut::settle_repeats(std::span<const std::size_t> indexes) {
     std::vector<std::string_view> keys;
     for (const std::size_t index : some) keys.emplace_back(keys_[index]);
     const auto found = find_keys(*session_, options_.job->id, keys, deadline_);
-    if (!found) return;
+    if (!found) return fail(found.error());
     std::vector<Repeat> repeats;
     std::uint64_t bytes = 0;
     auto next = found->begin();
@@ -114,6 +118,7 @@ void KeyedPut::settle_repeats(std::span<const std::size_t> indexes) {
     }
     mend(repeats);
   }
+  return {};
 }
 
 bool KeyedPut::has_bytes(std::size_t index, Bytes bytes) const {

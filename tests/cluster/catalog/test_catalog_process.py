@@ -174,3 +174,18 @@ def test_a_directory_of_format_1_still_loads(catalog):
         with pytest.raises(plasmid.ObjectLost) as raised:
             store.refs(jobs["kept"])
         assert [re.search(r"-(\d+),", repr(ref))[1] for ref in raised.value.lost] == ["1", "4", "5"]
+
+
+def test_a_directory_of_format_1_still_has_its_keys(catalog):
+    """Forty were put, and all but the first and the last were freed."""
+    first = (
+        "plasmid:ArJR-Kj16hgBAAAAAAAAAAEAAAAAAAAAVRAku6fjghkAAAAAAAAAAAAA__9_AAABoHMAAAAAAAAAAAAA"
+        "__9_AAABoHMBk9xE4YndBNn62EE"
+    )
+    shutil.copytree(Path(__file__).with_name("format_1_with_keys"), catalog.dir)
+    (node,) = catalog.start().start_nodes(1)
+    with plasmid.connect(node.socket) as store:
+        (job,) = store.jobs()
+        keys = store.keys(job)
+        assert {key: ref.size for key, ref in keys.items()} == {"s7/é00": 1, "s7/é39": 2}
+        assert str(keys["s7/é00"]) == first

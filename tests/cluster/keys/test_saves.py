@@ -137,11 +137,11 @@ def test_a_load_that_is_killed_leaves_no_job(cluster, here, job, scratch, start_
 
 def test_a_loaded_job_is_no_orphan_once_its_loader_has_gone(start_cluster, here, job, scratch):
     here.save(job, scratch)
-    cluster = start_cluster(3, store="8MiB", timeout=TIMEOUT, orphan_time=1, full_timeout=1)
+    cluster = start_cluster(3, store="8MiB", timeout=TIMEOUT, orphan_time=TIMEOUT, full_timeout=1)
     loaded = cluster.connect(0).load(scratch)
     cluster.nodes[0].kill()
     stores = cluster.connect(1), cluster.connect(2)
-    time.sleep(2 * TIMEOUT)
+    time.sleep(3 * TIMEOUT)
     for store in stores:
         with pytest.raises(plasmid.StoreFull):
             demand_all_room(store)

@@ -48,7 +48,9 @@ class CatalogKeys : public testing::Test {
     return last_tag_;
   }
   wire::Tag ask(What what, std::string_view text, std::uint64_t number = 0) {
-    return ask(encoded(wire::AskKeys{0, kKeyedJob, what, number}, text));
+    Buffer request;
+    wire::append(request, wire::AskKeys{0, kKeyedJob, what, number}, text);
+    return ask(request);
   }
 
   wire::Tag send_keys(const Names& keys, std::uint64_t first, const ObjectId& replaces = {}) {
@@ -166,7 +168,7 @@ TEST_F(CatalogKeys, GoAtOnceThoughTheirRecordsAreSweptInStepsAcrossARestart) {
 TEST_F(CatalogKeys, LeaveNothingAfterTheirJobsEnd) {
   write_many(10'000);
   const wire::Tag waiting = ask(What::kAwait, "never");
-  ask(encoded(wire::RecordEnds{}, std::array{kKeyedJob}));
+  ask(encoded(wire::RecordEnds{}, {kKeyedJob}));
   EXPECT_EQ(refusal_of(waiting), ErrorCode::kJobEnded);
   EXPECT_EQ(refusal_of(send_keys({"late"}, 20'000)), ErrorCode::kJobEnded);
   while (catalog_.machine().deadline() <= now_) catalog_.run(now_);
