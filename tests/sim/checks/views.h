@@ -36,7 +36,7 @@ class Views {
   // An operator has declared that incarnation gone.
   void on_removed(NodeId node, std::uint64_t incarnation) { removed_.emplace(node, incarnation); }
   // And it has yet to hear of that.
-  std::uint64_t incarnation_of(NodeId node) const { return nodes_[node].incarnation; }
+  std::uint64_t started_as(NodeId node) const { return lives_.at(node).back(); }
   bool is_removed(NodeId node) const { return removed_.contains({node, nodes_[node].incarnation}); }
   // The life in which that worker ran.
   bool was_removed(NodeId node, OwnerId worker) const {

@@ -27,8 +27,8 @@ JobRecord& JobCalls::make(std::uint64_t copies, bool is_detached,
                           std::function<void(JobRecord&)> on_made) {
   const NodeId node = client_.node();
   // Its node might have given this id, had it got that far.
-  const std::uint64_t number = wire::first_number_of(world_.views.incarnation_of(node)) +
-                               (1U << 20U) + world_.catalog.jobs().size();
+  const std::uint64_t number = wire::first_number_of(world_.views.started_as(node)) + (1U << 20U) +
+                               world_.catalog.jobs().size();
   JobRecord& job = world_.catalog.jobs().emplace_back(
       JobRecord{wire::job_of(number), copies, is_detached ? nullptr : &client_.owner()});
   job.may_have_ended = !is_detached && world_.views.is_removed(node);
