@@ -15,6 +15,8 @@
 namespace plasmid::catalog {
 namespace {
 
+constexpr std::uint64_t kMostNumbersOfLife = 1 << 28;
+
 constexpr Table kLivingJobs = Table::kJobs;
 constexpr Table kJobMakers = Table::kJobs + 1;
 constexpr Table kJobCounters = Table::kJobs + 2;
@@ -31,7 +33,6 @@ const wire::JobInfo* JobsPart::living(JobId id) const {
 }
 
 bool JobsPart::is_of_this_cluster(OwnerId share) {
-  constexpr std::uint64_t kMostNumbersOfLife = 1 << 28;
   const MembersPart& members = host_.members();
   if (std::exchange(numbered_at_, members.version()) != members.version()) {
     first_numbers_.clear();
@@ -44,11 +45,16 @@ bool JobsPart::is_of_this_cluster(OwnerId share) {
   return after != first_numbers_.begin() && number - *std::prev(after) < kMostNumbersOfLife;
 }
 
+// A node can make a job before it has been admitted, and may never be.
 bool JobsPart::is_of_this_cluster(JobId job) {
   constexpr std::uint64_t kUndoesJobOf = 0xf1de83e19937733d;
   const std::uint64_t number = static_cast<std::uint64_t>(job) * kUndoesJobOf;
+  const auto has_made_it = [&](const auto& maker) {
+    return number - wire::first_number_of(maker.first) < kMostNumbersOfLife;
+  };
   return number < wire::number_of(OwnerId{wire::kImageShareBit}) &&
-         is_of_this_cluster(wire::share_of(number, 0));
+         (is_of_this_cluster(wire::share_of(number, 0)) ||
+          std::ranges::any_of(makers_, has_made_it));
 }
 
 std::vector<JobId> JobsPart::driven_from(std::uint64_t incarnation) const {

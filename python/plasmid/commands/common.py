@@ -74,12 +74,6 @@ def progress(label: str, total: int | None, done: Callable[[], int]) -> Iterator
         reporter.join(TERMINAL_SECONDS)  # It may be waiting for a node that does not answer.
 
 
-def counter_progress(label: str, store: Store, counter: str) -> contextlib.AbstractContextManager:
-    """The same, for what one of the node's counters gains."""
-    before = store.stats()[counter]
-    return progress(label, None, lambda: store.stats()[counter] - before)
-
-
 def put_into(
     saved: list[str],
     store: Store,

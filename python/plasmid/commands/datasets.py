@@ -17,7 +17,6 @@ from plasmid.commands import keys
 from plasmid.commands.common import (
     accept_loss,
     copy_count,
-    counter_progress,
     node_parser,
     progress,
     put_into,
@@ -80,6 +79,11 @@ def put(argv: list[str]) -> int:
                 datasets.free(store, name)
             raise
     return 0
+
+
+def counter_progress(label: str, store: plasmid.Store, counter: str) -> AbstractContextManager:
+    before = store.stats()[counter]
+    return progress(label, None, lambda: store.stats()[counter] - before)
 
 
 def _spool_input(store: plasmid.Store, cleanup: ExitStack) -> str:

@@ -1,7 +1,8 @@
 """`plasmid save` and `plasmid load`: a job that outlives its cluster."""
 
 import plasmid
-from plasmid.commands.common import counter_progress, node_parser, utf8
+from plasmid.commands.common import node_parser, utf8
+from plasmid.commands.datasets import counter_progress
 from plasmid.commands.jobs import JOB_HELP, job_named
 from plasmid.commands.supervise import signals_as_interrupts
 
