@@ -46,7 +46,7 @@ def _time_single_calls(writer: plasmid.Store, reader: plasmid.Store) -> dict[str
         }
         times = [[_seconds(call) for call in calls.values()] for _ in range(_CALLS)]
     medians = map(statistics.median, zip(*times, strict=True))
-    return {f"seconds_of_a_{name}": median for name, median in zip(calls, medians, strict=True)}
+    return {f"ms_of_a_{name}": 1e3 * each for name, each in zip(calls, medians, strict=True)}
 
 
 def _time_many(cluster: Cluster, store: plasmid.Store, total: int) -> dict[str, object]:

@@ -85,7 +85,7 @@ def test_node_measures_a_shared_read_a_seal_and_small_objects():
 
 def test_keys_times_single_calls_and_many():
     figures = bench("keys --keys 5000")
-    assert figures["seconds_of_a_lookup"] > 0 < figures["seconds_to_end_and_sweep"]
+    assert figures["ms_of_a_lookup"] > 0 < figures["seconds_to_end_and_sweep"]
 
 
 def test_catalog_counts_what_jobs_cost_it():
