@@ -235,8 +235,8 @@ def _add_input_options(parser: argparse.ArgumentParser) -> None:
         "-s",
         "--snapshot",
         metavar="NAME=SOURCE",
-        help="a directory, a name from `plasmid put` or plasmid://JOB/PREFIX, which is given as a read-only copy in "
-        "memory that all jobs on this node share; may be repeated",
+        help="a directory, a name from `plasmid put` or plasmid://JOB/PREFIX, which is given as "
+        "a read-only copy in memory that all jobs on this node share; may be repeated",
         action="append",
         default=[],
         type=_named,
@@ -245,8 +245,8 @@ def _add_input_options(parser: argparse.ArgumentParser) -> None:
         "-i",
         "--input",
         metavar="[NAME=]SOURCE",
-        help="a path, which is given as it is, or with NAME= a name from `plasmid put` or plasmid://JOB/KEY; "
-        "may be repeated",
+        help="a path, which is given as it is, or with NAME= a name from `plasmid put` or "
+        "plasmid://JOB/KEY; may be repeated",
         action="append",
         default=[],
         type=_input,
