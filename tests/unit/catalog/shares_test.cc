@@ -224,7 +224,10 @@ TEST_F(CatalogShares, WhatAnHeirDoesNotHoldIsLostUnlessTheFounderIsHeard) {
   EXPECT_THAT(ask_for<wire::Unkept>(kOther, encoded(wire::AskAbandoned{})).items, SizeIs(1));
   EXPECT_THAT(ask_for<wire::SilentWriters>(kOther, encoded(wire::AskAbandoned{})).items, SizeIs(1));
   EXPECT_EQ(publish(kTwoCopies, Step::kNone, {}, {7}, kOther).lost, 3);
+  ask_for<wire::FreedNumbers>(kOther, encoded(wire::AskFrees{1}, {{kTwoCopies}}));
   EXPECT_THAT(ask_for<wire::Unkept>(kOther, encoded(wire::AskAbandoned{})).items, IsEmpty());
+  ask_for<wire::SharesNoted>(kOther, encoded(wire::Unfollow{}, {kTwoCopies}));
+  EXPECT_THAT(ask_for<wire::Unkept>(kOther, encoded(wire::AskAbandoned{})).items, SizeIs(1));
   free(kTwoCopies, NumberSet::between(1, 4));
   EXPECT_EQ(total().lost, 0);
 }
