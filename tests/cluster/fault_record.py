@@ -35,14 +35,15 @@ class Record:
         worker = str(host) if kind.endswith("worker") else None
         self.add("fault", kind=kind, host=host, worker=worker, times=[start, start, end, end])
 
-    def call(self, host, verb, names, start, end, results, looks=(), **fields):
+    def call(self, host, verb, names, start, end, results, looks=(), homes=(), **fields):
         call = {"worker": str(host), "number": next(self._numbers), "start": start}
         self.add("call", **call, verb=verb, names=list(names), **fields)
         if results is not None:
             said = {
                 result: fields.get("message", "") for result in results if isinstance(result, str)
             }
-            self.add("return", **call, end=end, results=results, said=said, looks=looks)
+            outcome = {"results": results, "said": said, "looks": looks, "homes": homes}
+            self.add("return", **call, end=end, **outcome)
 
     def save(self, name, at=2, end=None, result=9, size=9, home=HOME, owner=OWNER, **how):
         facts = {"to": [home], "sums": [CRC], "sizes": [size], "tags": how.pop("tags", [name])}

@@ -62,7 +62,10 @@ class _Checker:
             if call.verb == "get":
                 self._check_get(call, name, result)
             elif call.saves and succeeded(result):
-                self._check_not_drained(call, self._history.objects[name])
+                thing = self._history.objects[name]
+                self._check_not_drained(call, thing)
+                if thing.home != call.to[position]:
+                    self._judge(Promise.HOME, thing.is_detached, call, "it passed over a node")
         if call.verb == "locate" and not call.said:
             self._check_copies(call)
         if call.verb == "look" and not call.said:

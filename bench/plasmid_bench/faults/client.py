@@ -220,6 +220,11 @@ class Client:
             type(r).__name__ if isinstance(r, plasmid.Error) else summarize(r) for r in results
         ]
         outcome = {"results": summaries, "said": said, "looks": list(looks)}
+        if verb == "scatter":
+            hosts = {self._plan.node_name(host): host for host in self._plan.hosts}
+            outcome["homes"] = [
+                None if isinstance(r, plasmid.Error) else hosts[r.home] for r in results
+            ]
         self._recorder.write("return", **call, start=start, end=end, **outcome)
         return results
 

@@ -266,3 +266,6 @@ class History:
         call.start, call.end = event["start"], event["end"]
         call.results, call.said = event["results"], event["said"]
         call.looks = [look for look in event.get("looks", []) if look[0] < call.end]
+        for name, home in zip(call.names, event.get("homes", []), strict=False):
+            if home is not None:  # A job's scatter may have passed over the node that it named.
+                self.objects[name].home = home

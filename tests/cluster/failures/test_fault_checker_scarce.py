@@ -97,6 +97,18 @@ def a_detached_primary_on_a_drained_node(record, drained):
     record.save("c", at=10, detached=True)
 
 
+@story(Promise.DRAINING, READER, HOME)
+def a_jobs_scatter_that_names_a_drained_node(record, home):
+    record.fault("drain", HOME, 9, 11)
+    record.save("c", at=10, detached=True, homes=[home])
+
+
+@story(Promise.HOME, True, False)
+def a_scatter_that_passes_over_a_node(record, detached):
+    record.fault("drain", HOME, 9, 11)
+    record.save("c", at=10, detached=detached, homes=[READER])
+
+
 @story(Promise.QUOTA, QUOTA_BYTES, QUOTA_BYTES + 1)
 def a_byte_over_the_quota(record, size):
     record.save("c", size=size, home=OWNER, tags=[None])
