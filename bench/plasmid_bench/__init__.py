@@ -40,6 +40,7 @@ from plasmid_bench.scenarios import (
     records,
     repair,
     restart,
+    shuffle,
     under_dask,
     waits,
     wave,
@@ -73,6 +74,7 @@ _SCENARIOS = {
     "links": links,
     "memory": memory,
     "overlap": overlap,
+    "shuffle": shuffle,
     "dask": under_dask,
     "faults": faults,
     "storm": storm,
@@ -84,7 +86,7 @@ def main(argv: Sequence[str]) -> int:
     options, node_options = _parser().parse_known_args(argv)
     if not {"--encrypt", "--no-encrypt"} & {option.partition("=")[0] for option in node_options}:
         # The main job runs as its user must. The other scenarios isolate one cost each.
-        if options.scenario == "job":
+        if options.scenario in ("job", "shuffle"):
             node_options.insert(0, "--encrypt")
         else:
             node_options.insert(0, _CLEAR_TEXT)

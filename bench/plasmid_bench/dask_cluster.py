@@ -26,8 +26,9 @@ def start_dask(
     store: int | None,
     node_options: Sequence[str],
     memory_limit: int,
+    workers: int = 1,
 ) -> Iterator[distributed.Client]:
-    """The worker of host 3 is named "w3". With no `store` size, this is plain Dask.
+    """The first worker of host 3 is named "w3". With no `store` size, this is plain Dask.
 
     With a `memory_limit` of 0, workers neither spill nor pause.
     """
@@ -50,8 +51,9 @@ def start_dask(
             cleanup.callback(process.kill)
 
         start(0, "scheduler", "--port=0")
-        for host in range(hosts):
-            worker = ["worker", f"--name=w{host}", "--nthreads=1", "--no-nanny"]
+        for number in range(hosts * workers):
+            host = number % hosts
+            worker = ["worker", f"--name=w{number}", "--nthreads=1", "--no-nanny"]
             worker.append(f"--memory-limit={memory_limit}")
             if nodes:
                 socket = str(nodes.nodes[host].socket)
@@ -62,7 +64,7 @@ def start_dask(
         with network.inside(0):  # The client's thread stays there.
             client = distributed.Client(scheduler_file=contact, set_as_default=False)
         cleanup.callback(client.close)
-        _wait_until(lambda: len(client.nthreads()) == hosts, processes)
+        _wait_until(lambda: len(client.nthreads()) == hosts * workers, processes)
         yield client
 
 

@@ -24,7 +24,6 @@ import numpy as np
 from plasmid import launch
 from plasmid.processes import Process
 from plasmid_bench.cluster import require_room
-from plasmid_bench.job.workload import Workload
 from plasmid_bench.mailbox import Envelope
 from plasmid_bench.network import Network
 from plasmid_bench.ray_cluster import MISSING, import_ray
@@ -107,7 +106,7 @@ class _Node:
         directory.mkdir(exist_ok=True)
         self._log = directory / "start.log"
         command = ["sh", "-c", _GUARDED, "sh", sys.executable, "-m", "ray.scripts.scripts"]
-        command += ["start", "--block", "--num-cpus=0", "--include-log-monitor=false"]
+        command += ["start", "--block", "--include-log-monitor=false"]
         with self._log.open("wb") as log:
             self.process = subprocess.Popen(
                 [*command, f"--temp-dir={directory}", *options],
@@ -142,12 +141,12 @@ def _processes_of(nodes: Sequence[_Node]) -> list[Process]:
 
 
 class RayCluster:
-    """A Ray node for each of the workload's, and the head on the network's next host."""
+    """A Ray node to hold each of these sizes, and the head on the network's next host."""
 
     envelope = Envelope(struct.Struct("=I404s"), bytes)  # Unpickling ignores the padding.
 
-    def __init__(self, network: Network, workload: Workload) -> None:
-        held = workload.produced_bytes() + workload.needed_bytes()
+    def __init__(self, network: Network, held: Sequence[int], cpus: int = 0) -> None:
+        self._cpus = cpus
         self._stores = [int(size * (1 + _STORE_SPARE_SHARE)) + _LEAST_STORE for size in [*held, 0]]
         require_room(sum(self._stores) + len(self._stores) * _NODE_BYTES)
         progress(f"  starting {len(held):,} nodes, {describe_size(sum(self._stores))} of stores")
@@ -202,6 +201,7 @@ class RayCluster:
         options = [
             f"--node-ip-address={self._network.address(host)}",
             f"--object-store-memory={self._stores[host]}",
+            f"--num-cpus={self._cpus if host != self._head else 0}",
         ]
         if host == self._head:
             options += ["--head", f"--port={_HEAD_PORT}", "--include-dashboard=false"]

@@ -104,7 +104,7 @@ def _start_cluster(
     network: Network | Loopback, workload: Workload, options: Namespace, variant: str
 ) -> Cluster | RayCluster:
     if variant == "ray":
-        return RayCluster(network, workload)
+        return RayCluster(network, (workload.produced_bytes() + workload.needed_bytes()).tolist())
     return Cluster(network, store_sizes(workload, options.batch), options.node_options)
 
 
