@@ -22,7 +22,7 @@ def add_options(add: Callable[..., object]) -> None:
 def run(options: Namespace) -> dict[str, object]:
     """Reads some of an object's pieces from another node, prints the figures and returns them."""
     room = (64 << 20) + 2 * options.count * options.mean * (1 + max(options.one_in))
-    random, results = np.random.default_rng(), {}
+    random, results = np.random.default_rng(), dict[str, dict]()
     with plasmid.LocalCluster(
         2, store=room, encrypt="--encrypt" in options.node_options
     ) as cluster:
@@ -31,7 +31,7 @@ def run(options: Namespace) -> dict[str, object]:
             runs = [_measure(*stores, options, one_in, random) for _ in range(options.runs + 1)]
             results[f"one in {one_in}"] = summarize(runs[1:])
     rows = [
-        {"": f"{name} {kind}"} | result[kind]
+        {"": f"{name} {kind}", **result[kind]}
         for name, result in results.items()
         for kind in ("median", "worst")
     ]

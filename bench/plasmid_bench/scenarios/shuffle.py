@@ -84,7 +84,7 @@ def run(options: Namespace) -> dict[str, object]:
     rows = max(1, options.size // _ROW_BYTES // options.blocks)
     with build_network([options.rate] * options.nodes + [0]) as network:  # The last is Ray's head.
         for seed, system in itertools.product(range(options.runs), options.systems):
-            measure = {"plasmid": _on_plasmid, "ray": _on_ray, "dask": _on_dask}[
+            measure: Any = {"plasmid": _on_plasmid, "ray": _on_ray, "dask": _on_dask}[
                 system.split("-")[0]
             ]
             table = Table(options.blocks, rows, seed)
@@ -92,8 +92,8 @@ def run(options: Namespace) -> dict[str, object]:
             table.check(parts)
             progress(f"{system}: {figures}")
             runs[system].append(figures)
-    results = {system: summarize(figures) for system, figures in runs.items()}
-    names = ("seconds", "producers_rerun", "producers_lost")
+    results: dict[str, dict] = {system: summarize(figures) for system, figures in runs.items()}
+    names = ("seconds", "producers_moved", "producers_lost")
     print_table(
         f"{options.nodes} nodes at {describe_rate(options.rate)}; every row was checked",
         [
@@ -162,7 +162,7 @@ def _on_plasmid(
             shuffle = store.shuffle(job, "by-key", table.blocks, table.blocks, nodes=cluster.names)
         ask_all(workers, "learn", shuffle)
         writes, reads = (_deal(range(table.blocks), workers) for _ in range(2))
-        figures = {"producers_rerun": 0.0, "producers_lost": 0.0}
+        figures = {"producers_moved": 0.0, "producers_lost": 0.0}
         if system == "plasmid-killed":  # A random tenth go once half the producers have written.
             ask_each({w: own[: len(own) // 2] for w, own in writes.items()}, "write")
             writes = {w: own[len(own) // 2 :] for w, own in writes.items()}
@@ -174,10 +174,10 @@ def _on_plasmid(
             for victim in victims:
                 network.cut(victim)
             workers = [worker for worker in workers if worker not in dead]
+            figures["producers_moved"] = sum(len(writes[worker]) for worker in dead)
             for tasks in (writes, reads):
                 for worker, more in _deal([n for w in dead for n in tasks.pop(w)], workers).items():
                     tasks[worker] += more
-            figures["producers_rerun"] = len(dead)
         while any(reads.values()):
             ask_each(writes, "write")
             left, lost = zip(*ask_each(reads, "read"), strict=True)
@@ -201,7 +201,7 @@ class _RayDriver:
         context.enable_progress_bars = False
         if system == "ray-hash":
             context.shuffle_strategy = ray.data.context.ShuffleStrategy.HASH_SHUFFLE
-        make = ray.remote(Table.block).options(scheduling_strategy="SPREAD").remote
+        make: Any = ray.remote(Table.block).options(scheduling_strategy="SPREAD").remote
         for each in (replace(table, rows=1000), table):  # The first warms it up.
             blocks = ray.data.from_arrow_refs([make(each, n) for n in range(each.blocks)])
             blocks = blocks.materialize()
