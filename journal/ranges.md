@@ -1,4 +1,4 @@
-# A range gets a room of its own, and follows the object's fetch
+# A range gets a room of its own, and its holder vouches for its bytes
 
 January 2027. It stands.
 
@@ -18,13 +18,34 @@ Only the last of each group was built.
 | How columns are found | A format for tables, with an index | Values that exist already would not have it |
 | | Loading the pickle with the calls that touch a buffer put off | It needs no format. pandas keeps many columns in one buffer, so its frames are read whole |
 
-A block is checked against the object's list of checksums, which has 70 KB for 1 GiB and up to 480 KiB. The list is granted together with the first blocks, so a read takes one round trip, and a node keeps 1 MiB of recent lists.
 The pieces bring the holder's lease. Only if that is stale does the reader ask the owner.
 
 `Locate` now names up to 1,024 objects, and a worker keeps eight such requests open with each owner.
 
-## The figures
-Two nodes on three cores of a busy machine, over loopback. Medians, at random offsets in an object of 1 GiB:
+## Checking less than a block
+At first a range moved whole blocks, and the object's list of checksums, of which a node kept 1 MiB. So 1 KB moved 61 KB, 8 KB moved 8.6 times its size, and each range was a call of its own. A ref has only the checksum of that list, and old refs must stay valid.
+
+| Option | Why, or why not |
+|---|---|
+| A finer list, under a new kind of ref | Two layouts for ever, in every place that checks a block |
+| A second, finer list beside the first | Every put and every arrival would hash twice, for a feature that most objects never use |
+| A proof from XXH3's inner state, which is a sum within each KiB | It needs no trust in the holder, but takes about 4 KB for a block, and the holder still reads all of it |
+| **The holder hashes the slice, then checks the block around it** against its list, and sends the slice's checksum | No format changes. Damage gives a wrong checksum, so audits and other holders work as before. The list never moves, and its cache went |
+
+The checksum is mixed with the object's size and checksum, so another object of that id does not match. One call's ranges of an object are sorted and joined, and make one request with one room. Successive slices of a block share its check.
+
+`plasmid bench ranges --encrypt` at 49d07108, on 32 idle cores: 4,000 uneven pieces of 20 KB on average, in milliseconds. Each figure is the median of three calls, in three runs. Ranges moved 1.00 times the bytes wanted.
+
+| Pieces read | Ranges | Separate objects |
+|---|--:|--:|
+| All | 36, 28, 37 | 39, 33, 45 |
+| One in two | 37, 37, 42 | 39, 33, 35 |
+| One in eight | 44, 66, 47 | 50, 31, 43 |
+
+So dense ranges are as fast as objects, and sparse ones are not quite: for each, the holder's deciding thread reads about 80 KB of cold memory. For sparse ranges of 1 KB that cost dominates, and they took twice as long as objects on a busy machine. Hashing outside the `CoreLock` is the next thing to try.
+
+## The figures of single ranges
+These are from when ranges moved whole blocks. Two nodes on three cores of a busy machine, over loopback. Medians, at random offsets in an object of 1 GiB:
 
 | Range | From the other node | With asyncio | On its own node |
 |---|--:|--:|--:|
@@ -45,7 +66,7 @@ Two of 50 columns of a table of 800 MB took 8.6, 9.0 and 8.8 ms and moved 32.3 M
 Those gets were measured before small objects were fetched in runs. Since then, 100,000 take 165 to 247 ms to fetch, and 28 to 82 ms to locate.
 
 ## What it costs
-Readers of ranges form no swarm, so a thousand readers of one range all take it from one holder.
+Readers of ranges form no swarm, so a thousand readers of one range all take it from one holder. The objects of one call are admitted one by one, and not together as a gather's are.
 
 ## Why was a job slow?
 `plasmid jobs` adds up, over the nodes, the bytes that they sent of a job's objects and the time for which its requests waited. Sampling on a timer would wake a node that only waits, and a hook in each kind of wait would touch a dozen classes.

@@ -17,6 +17,24 @@ Every ref travelled through the driver. A shuffle of 500 by 500 pieces took 18 t
 
 A child has its parent's copies, quota and time of last use, and its counts are added to the parent's. Its objects are not in the parent's `refs`, so a lost pack does not spoil that list. It is a tenant of its own when stores are short of room.
 
+## The layout
+Each of two layouts had won a probe. On four nodes, with pieces of 1 KB, packs for each reading node were read in 0.14 to 0.28 s, and ranges in 3.8 to 4.3 s, since they moved whole blocks. On 48 and 96 nodes, with about 25 pieces for each pair, ranges took 0.11 and 0.36 of the time of an object for each piece, and placed packs 0.14 and 0.56.
+Both were then built on one format, after [ranges](ranges.md) had become exact, and run in turn on 32 idle cores with `plasmid bench job --shuffle only`: encrypted, with two copies.
+
+| Layout | `dense` warm; its limit is 0.96 s | CPU seconds | Reading, after the last commit | `crumbs` on 300 nodes |
+|---|--:|--:|--:|--:|
+| A pack for each producer, read by ranges from its second holder (5f07d87f) | 1.51, 1.48, 1.51 s | 18 to 19 | 0.33 to 0.36 s | Did not end in 80 s |
+| **A pack for each producer and reading node, placed there** (49d07108) | 1.21, 1.21, 1.20 s | 13 to 13.5 | 0.04 to 0.05 s | 1.27, 1.30, 1.24 s |
+
+Readers wait for every producer, so a layout that moves bytes after the commit adds that time to the end. The first layout's failure on `crumbs` was not traced. Its stores are sized for the main job, and probably could not take packs of 60 MB, so it says little.
+
+**The producer's staged copy is the second copy.** A job's home forwards each object to a partner, and for a shuffle it asks the producer's node first. That has the bytes, so they cross the network once. A pack is then lost only if both its producer's node and its reader's are.
+So a wave costs only producers that were on dead nodes, where the death of a home and its partner would cost a pack of nearly every producer. A crowded producer, or one in the home's rack, is passed over as any partner is. Both runs above had this, and its gain by itself was not timed.
+
+**What it costs.** With one copy, a dead node has a pack of every producer, and all must run again; the other layout would lose only that node's own. There is an object for each producer and node. A partition that is read elsewhere takes two exchanges for each producer: 500 by 500 pieces of 1 KB took 3.4 CPU seconds of the nodes at home, and 14 elsewhere, on a busy machine.
+
+**Skew.** A producer places at most a quarter of a store, divided by the producers, on one node, or else one and a half times its mean. The rest goes to the emptiest of eight, so a partition may exceed its node's store without a wait for room. Packs that a node refuses go to others.
+
 ## The commit
 A producer saves its packs, and then names a manifest with the key `p/PRODUCER`. The first attempt wins. The key's tag is a digest of the pieces, which depends on their order within each partition and on nothing else.
 
