@@ -56,6 +56,16 @@ def test_any_node_reads_each_partition_in_order(cluster, here, producers, partit
         assert_reads(store, shuffle, written)
 
 
+def test_a_large_list_keeps_its_order_also_after_a_rerun_in_batches(start_cluster):
+    stores = connect_all(start_cluster(3, store="128MiB", timeout="10m"))
+    shuffle = stores[0].shuffle(stores[0].job("j", copies=1), "s", 1, 5)
+    written = write_all(stores, shuffle, count=1200, largest=300 * KIB)
+    assert sum(len(data) for _, data in written[0]) > 33 * MIB
+    assert_reads(stores[1], shuffle, written)
+    assert stores[2].write_shuffle(shuffle, 0, iter(written[0])) is False
+    assert_reads(stores[1], shuffle, written)
+
+
 def test_a_cluster_of_one_shuffles_and_a_producer_may_have_no_pieces(start_cluster):
     store = start_cluster(1).connect(0)
     shuffle = store.shuffle(store.job("j"), "s", 2, 3)
