@@ -224,7 +224,9 @@ class BatchWriter {
       batch.bytes += bytes;
     }
     likely_batch_size_ = refs.size() * 9 / 8;
-    batch_sizes_.grow();
+    // Until the node has sent some, more would only keep it from sending, if many calls began at
+    // once.
+    if (settled_bytes_ > 0 || backlog_.runs() <= 1) batch_sizes_.grow();
     batch.objects = std::make_unique<NewObjects>(session_, std::move(refs), saving_);
     return batch;
   }

@@ -33,6 +33,12 @@ PushRequest::PushRequest(Worker& worker, wire::Tag tag, std::span<const Ref> ref
       std::make_unique<PushOrder::Intake>(worker.handling(), refs, worker.tools().heap.promised());
 }
 
+void PushRequest::start() {
+  if (const auto* scatter = worker_.find_request<Scatter>(order_->scatter))
+    order_->due = scatter->due();
+  transfer_.pushes().start(order_);
+}
+
 std::vector<wire::Outcome> PushRequest::next_outcomes(std::size_t most) {
   const std::size_t count = std::min(most, order_->items.size() - answered_);
   std::vector<wire::Outcome> outcomes;

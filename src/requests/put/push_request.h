@@ -33,7 +33,7 @@ class PushRequest final : public Request, private Deferred {
     return too_many_abandoned(worker_.tools(), to);
   }
 
-  void start() override { transfer_.pushes().start(order_); }
+  void start() override;
   void cancel() override { transfer_.pushes().cancel(*order_); }
   Pending pending() const override;
   // When its queue last moved, if it is a worker's push.

@@ -6,11 +6,31 @@
 #include "requests/worker.h"
 
 namespace plasmid {
+namespace {
+
+// As if the call went slower than any link on which turns matter, so that it is seldom overdue and
+// ahead of shorter ones.
+Time due_of(std::span<const wire::HomeShare> shares, const Context& context) {
+  constexpr std::uint64_t kBytesInMillisecond = 16 * kKiB;
+  constexpr std::uint64_t kBudgetOverLargeShare = 64;
+  std::uint64_t all = 0;
+  bool has_large_share = false;
+  for (const wire::HomeShare& share : shares) {
+    if (share.home == context.settings.self) continue;
+    all += std::min(share.bytes, Layout::kLargestObject - all);
+    has_large_share |= share.bytes >= context.settings.inflight_bytes / kBudgetOverLargeShare;
+  }
+  if (!has_large_share) return Time::min();
+  return context.now + std::chrono::milliseconds(all / kBytesInMillisecond);
+}
+
+}  // namespace
 
 Scatter::Scatter(Worker& worker, wire::Tag tag, const wire::In<wire::Scatter>& scatter)
     : Request(worker, tag),
       is_for_draft_(scatter.is_for_draft != 0),
-      is_in_job_(scatter.job != JobId{}) {
+      is_in_job_(scatter.job != JobId{}),
+      due_(due_of(scatter.items, context_)) {
   for (const wire::HomeShare& share : scatter.items) {
     if (share.home != context_.settings.self) watchlist_.add_node(share.home);
   }

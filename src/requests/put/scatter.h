@@ -26,6 +26,9 @@ class Scatter final : public Request,
   void attempt(const wire::In<wire::Scatter>& scatter);
   void tick() override;
   Time since() const { return watchlist_.since(); }
+  // Ranks it among the scatters to a busy node: the shorter first, and the older of equal ones.
+  // Time::min() for one whose shares are too small to take turns.
+  Time due() const { return due_; }
   wire::CallNumber number() const { return number_; }
 
   // Has the batch ask for its extents once the call has its room, or refuses it.
@@ -64,6 +67,7 @@ class Scatter final : public Request,
   bool is_in_job_ = false;
   bool is_answered_ = false;  // In this attempt.
   std::optional<Error> deadlock_;
+  Time due_;
   std::size_t sending_ = 0;  // Batches.
   Time active_at_;           // When it last had a batch under way.
 };

@@ -43,6 +43,7 @@ std::uint32_t PushQueues::plan_offers(const Queue& queue) const {
 // A queue takes at most half of the offers that the others leave, so those that are stuck leave
 // some for the rest.
 void PushQueues::offer_more(Queue& queue) {
+  if (defer(queue)) return;
   Destination& to = queue.to;
   const std::uint32_t held = plan_offers(queue);
   const std::size_t first_window =
@@ -71,6 +72,7 @@ void PushQueues::offer_more(Queue& queue) {
     ++to.offered;
     const PushOrder::Item& item = entry.item();
     queue.offered_bytes += item.ref.size;
+    if (queue.key.keep == wire::Keep::kScattered) to.scattered_bytes += item.ref.size;
     const wire::Offer offer{item.ref,
                             holds(item.ref) ? held : 0U,
                             entry.order->keep,

@@ -10,7 +10,8 @@ namespace plasmid {
 
 PushQueues::Key PushQueues::key_of(const PushOrder& order, const Ref& ref) {
   if (order.keep == wire::Keep::kCache) return {};
-  if (order.keep == wire::Keep::kScattered) return {order.keep, ref.id.owner, order.scatter};
+  if (order.keep == wire::Keep::kScattered)
+    return {.keep = order.keep, .owner = ref.id.owner, .scatter = order.scatter, .due = order.due};
   if (order.occasion.is_chained)
     return {order.keep, {}, 0, {}, wire::size_class(order.keep, ref.size)};
   return {order.keep, ref.id.owner, 0, ref.home, wire::size_class(order.keep, ref.size)};
@@ -67,7 +68,8 @@ void PushQueues::start(const std::shared_ptr<PushOrder>& order) {
 }
 
 Time PushQueues::deadline() const {
-  return entering_.empty() ? kNever : std::max(context_.now, last_step_ + Duration(1));
+  if (entering_.empty()) return review_deferred_at_;
+  return std::max(context_.now, last_step_ + Duration(1));
 }
 
 // The destinations share one step.
@@ -297,6 +299,10 @@ void PushQueues::move_to(Queue& queue, Entry& entry) {
 void PushQueues::settle_offered(Queue& queue, const Failure& failure) {
   Entry& entry = queue.offered.front();
   queue.offered_bytes -= entry.item().ref.size;
+  if (queue.key.keep == wire::Keep::kScattered) {
+    queue.to.scattered_bytes -= entry.item().ref.size;
+    queue.to.last_scattered = context_.now;
+  }
   if (!entry.is_closed) queue.restarts = queue.to.restarts = {};
   settle(entry, failure);
   if (entry.is_lent) --queue.to.lent;
@@ -361,7 +367,7 @@ void PushQueues::on_reset(PeerId peer, const Set<ObjectId>& owed, Ticks stalled_
     queue.window.reset();
     queue.repeat_monitors_at = context_.now;
   }
-  to->offered = to->lent = 0;
+  to->offered = to->lent = to->scattered_bytes = 0;
 }
 
 // A refused connection does not fail a push early, since a push to a node that restarts in time
@@ -398,7 +404,8 @@ bool PushQueues::fail_if(Queue& queue, Predicate is_due) {
 }
 
 void PushQueues::flush() {
-  if (deadline() <= context_.now) enter_some();
+  if (!entering_.empty() && last_step_ < context_.now) enter_some();
+  if (review_deferred_at_ <= context_.now) review_deferred();
   while (!changed_.empty()) {
     Queue& queue = changed_.front();
     if (queue.may_pass_over && lateness_.is_late(queue.to.peer)) pass_over(queue);
@@ -407,6 +414,7 @@ void PushQueues::flush() {
     if (!queue.ListHook<Starved>::is_linked()) offer_more(queue);
     if (queue.wants_monitors) monitor_more(queue);
     serve_starved(queue.to);
+    serve_deferred(queue.to);
     erase_if_empty(queue);
   }
 }

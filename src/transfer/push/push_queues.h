@@ -74,6 +74,7 @@ struct PushOrder {
   Time since{};           // When its call began.
   wire::Tag scatter = 0;  // The call, if the order is one of a scatter's batches.
   Occasion occasion{};
+  Time due = Time::min();    // A large scatter's, which ranks it among others. See Scatter::due().
   bool is_handover = false;  // See wire::Offer.
   wire::Resort resort = wire::Resort::kNone;
   std::vector<std::pair<PeerId, wire::QueueId>> queues{};
@@ -142,6 +143,7 @@ class PushQueues {
 
  private:
   struct Changed;
+  struct Deferred;
   struct Starved;
 
   struct Entry {
@@ -173,11 +175,12 @@ class PushQueues {
     int size_class = 0;
     std::uint32_t passed = 0;  // How many larger placements, which waited for room.
     bool needs_disk = false;   // The destination's, which has stalled.
+    Time due = Time::min();    // A job's workers share an owner, and their tags may be equal.
   };
 
   struct Destination;
 
-  struct Queue : ListHook<Changed>, ListHook<Starved> {
+  struct Queue : ListHook<Changed>, ListHook<Deferred>, ListHook<Starved> {
     Queue(Destination& destination, const Key& common, wire::QueueId number)
         : to(destination), key(common), id(number) {}
 
@@ -188,6 +191,7 @@ class PushQueues {
     Entries waiting;
     std::uint64_t offered_bytes = 0;
     std::uint64_t next_number = 0;
+    Time deferred_at;
     std::optional<std::size_t> window;  // Once the destination has said how many it can take.
     bool has_cancelled = false;         // They are erased at the next flush, all in one pass.
     FruitlessTries restarts;            // Only those that cut off one of its own objects.
@@ -208,9 +212,12 @@ class PushQueues {
     std::optional<Lateness::Watch> lateness;  // Once it has had a queue that may pass it over.
     std::map<wire::QueueId, Queue> queues;
     std::map<Key, Queue*> by_key;
-    std::size_t offered = 0;       // In all its queues.
-    std::size_t lent = 0;          // Of those.
-    List<Queue, Starved> starved;  // These can offer nothing until another's offer is settled.
+    std::size_t offered = 0;            // In all its queues.
+    std::size_t lent = 0;               // Of those.
+    List<Queue, Starved> starved;       // These can offer nothing until another's offer is settled.
+    List<Queue, Deferred> deferred;     // Scatters that wait for their turn, earliest `due` first.
+    std::uint64_t scattered_bytes = 0;  // That scatters have on offer.
+    Time last_scattered = Time::min();  // When one of those offers was last settled.
     Time last_push_ended;
     FruitlessTries restarts;  // Since any offer was settled, or on_progress().
   };
@@ -248,6 +255,12 @@ class PushQueues {
   bool is_reason_to_pass_over(const PushOrder& order, const PushOrder::Item& item) const;
   void pass_over(Queue& queue);
 
+  // In scatter_turns.cc.
+  bool must_wait_for_turn(const Queue& queue) const;
+  bool defer(Queue& queue);  // False if it may make its offers now.
+  void serve_deferred(Destination& to);
+  void review_deferred();
+
   // In push_monitoring.cc.
   static Entries::iterator first_from(Queue& queue, std::uint64_t serial);
   static Entry* find_waiting(Queue& queue, std::uint64_t serial);
@@ -269,6 +282,8 @@ class PushQueues {
   std::uint64_t last_queue_id_ = 0;
   std::uint64_t next_serial_ = 0;
   List<Queue, Changed> changed_;
+  std::set<PeerId> deferring_;
+  Time review_deferred_at_ = kNever;
   std::map<PeerId, std::deque<std::shared_ptr<PushOrder>>> entering_;
   Time last_step_ = Time::min();
   std::size_t queued_ = 0;

@@ -1,4 +1,5 @@
 // What may wait for what, among the pushes, scatters and placements between two nodes.
+#include <map>
 #include <set>
 
 #include "unit/core_fixture.h"
@@ -394,6 +395,83 @@ TEST_F(Offered, AMonitorEndsWithItsSendersSilence) {
   hear(2, encoded(wire::Monitor{ref_of(3, kKiB), 7}));
   pass(2 * kTicksPerTimeout);
   EXPECT_TRUE(transfer_.detector().idle());
+}
+
+// The budget is 8 MiB, which is also what a lone destination needs on offer.
+class TakingTurns : public CoreFixture {
+ protected:
+  TakingTurns() : CoreFixture(128 * kMiB) {}
+
+  // A call of `all` bytes stages its first `count` objects of 1 MiB. Gives the offers that follow.
+  auto scatter(wire::Tag tag, std::uint64_t all, std::size_t count) {
+    hear_worker(encoded(wire::Scatter{tag + 100}, {wire::HomeShare{node(2), {}, all}}));
+    hear_worker(encoded(wire::Allocate{tag, 0, count, tag + 100}, std::vector(count, kMiB)));
+    std::vector<Ref> refs;
+    while (refs.size() < count) {
+      refs.push_back({{worker_, (100 * tag) + refs.size()}, kMiB, 0, node(0), node(2)});
+    }
+    EXPECT_TRUE(hear_worker(encoded(wire::Seal{tag}, refs)));
+    return offered();
+  }
+
+  // The calls that have made offers since the last look.
+  std::set<wire::Tag> offered() {
+    std::set<wire::Tag> calls;
+    for (const wire::Offer& offer : take<wire::Offer>(sent_to(2))) {
+      calls.insert(offer.ref.id.number / 100);
+      queues_[offer.ref.id.number / 100] = offer.queue;
+    }
+    return calls;
+  }
+
+  void store(wire::Tag call, std::uint32_t count) {
+    ASSERT_TRUE(hear(2, encoded(wire::Stored{count, 64, 1, queues_.at(call)})));
+  }
+
+  // Call 1 has 8 MiB on offer, and the destination has just stored something.
+  void fill_link() {
+    scatter(1, 500 * kMiB, 9);
+    store(1, 1);
+  }
+
+  std::map<wire::Tag, QueueId> queues_;
+};
+
+TEST_F(TakingTurns, TheShortestScatterGoesNextToABusyNode) {
+  fill_link();
+  EXPECT_THAT(scatter(2, 90 * kMiB, 2), IsEmpty());
+  EXPECT_THAT(scatter(3, 30 * kMiB, 2), IsEmpty());
+  EXPECT_THAT(scatter(4, 60 * kMiB, 2), IsEmpty());
+  for (const wire::Tag next : {3, 4, 2}) {
+    store(1, 2);
+    EXPECT_THAT(offered(), ElementsAre(next));
+  }
+}
+
+TEST_F(TakingTurns, AShortScatterTakesNoTurn) {
+  fill_link();
+  EXPECT_THAT(scatter(2, 100 * kKiB, 1), ElementsAre(2));
+}
+
+TEST_F(TakingTurns, NoScatterWaitsBehindOffersThatAreStuck) {
+  fill_link();
+  EXPECT_THAT(scatter(2, 90 * kMiB, 2), IsEmpty());
+  ASSERT_LE(core_.deadline(), now_ + std::chrono::milliseconds(100));
+  pass_time(std::chrono::milliseconds(100));
+  EXPECT_THAT(offered(), ElementsAre(2));
+}
+
+TEST_F(TakingTurns, NoScatterWaitsLongerThanTwoTicks) {
+  fill_link();
+  EXPECT_THAT(scatter(2, 90 * kMiB, 2), IsEmpty());
+  const Time deferred = now_;
+  for (wire::Tag call = 1000; !queues_.contains(2); call += 200) {
+    ASSERT_LT(now_, deferred + (3 * tick_length(kTimeout)));
+    scatter(call, kKiB, 1);
+    store(call, 1);
+    pass_time(std::chrono::milliseconds(10));
+  }
+  EXPECT_GE(now_, deferred + (2 * tick_length(kTimeout)));
 }
 
 }  // namespace
