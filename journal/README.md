@@ -47,6 +47,7 @@ Now [a small catalog](catalog.md) records the members, the jobs and what they sa
 | [Extra threads own whole links, and start only on fast links](io-threads.md) | Stands, but [their number follows their work](fast-links.md) |
 | [A copy is checked once for all its readers](verifying.md) | Stands |
 | [A reader dials more connections to a fast holder, and depends on none of them](connections.md) | Stands |
+| [Scatters to a busy node take turns, shortest first](scatter-turns.md) | Stands |
 | [On fast links, a swarm's shares follow the link's best rate, and threads follow their work](fast-links.md) | Stands |
 
 ### Small objects

@@ -3,6 +3,8 @@
 // An exchange with one more holder costs as much as a dozen more objects in an open one. So where a
 // ref names two holders, the objects go to as few as a greedy vertex cover finds. See
 // journal/thin-exchanges.md.
+//
+// The node that has scattered objects is asked for none that another has: it had to send them all.
 #pragma once
 
 #include <boost/container/small_vector.hpp>
@@ -38,6 +40,8 @@ class HolderChoice {
   struct Object {
     std::uint32_t home;
     std::uint32_t second;
+    bool was_put_at_home = false;
+    bool was_put_at_second = false;
   };
 
   std::uint32_t number_of(PeerId peer);
@@ -48,6 +52,7 @@ class HolderChoice {
   boost::container::small_vector<Holder, 16> holders_;
   boost::container::small_vector<Object, 16> objects_;
   Map<PeerId, std::uint32_t> numbers_;
+  std::size_t scattered_ = 0;  // Objects whose home is not where they were put.
   bool has_choice_ = false;
 };
 

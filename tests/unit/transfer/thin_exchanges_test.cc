@@ -291,6 +291,11 @@ TEST_F(ChoosingHolders, AGatherAsksAsFewAsItCan) {
   EXPECT_THAT(grants(), ElementsAre(0, 0, 0, 4));
 }
 
+TEST_F(ChoosingHolders, TheNodeThatScatteredTheObjectsIsSpared) {
+  get({{2, 1}, {3, 1}, {1, 4}});  // They were put on node 1.
+  EXPECT_THAT(grants(), ElementsAre(0, 1, 1, 1));
+}
+
 TEST_F(ChoosingHolders, WithNothingToGainItAsksTheHomes) {
   get({{1, 2}, {3, 4}});
   EXPECT_THAT(grants(), ElementsAre(1, 0, 1, 0));
