@@ -12,7 +12,7 @@
 
 namespace {
 
-constexpr std::size_t kHelloBytes = 92;
+constexpr std::string_view kMagic = "PLSM";
 constexpr std::size_t kPurposeAt = 7;
 constexpr char kFirstStripe = 33;
 constexpr ssize_t kSoundBytes = 300'000;
@@ -28,7 +28,9 @@ Function* real(Function* /*like*/, const char* name) {
 }  // namespace
 
 extern "C" ssize_t send(int fd, const void* bytes, std::size_t size, int flags) {
-  if (size == kHelloBytes && static_cast<const char*>(bytes)[kPurposeAt] == kFirstStripe) {
+  const std::string_view sent(static_cast<const char*>(bytes), size);
+  if (size > kPurposeAt && sent.substr(0, kMagic.size()) == kMagic &&
+      sent[kPurposeAt] == kFirstStripe) {
     brought = 0;
     stripe = fd;
   }
