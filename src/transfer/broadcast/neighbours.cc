@@ -158,6 +158,16 @@ void Swarm::on_subscribed_by(PeerId peer) {
   if (belongs(known.around(kSelf), peer)) subscribe(peer);
 }
 
+// A lone reader's own link is its limit. Whoever has no slot at the holder stays away too, or a
+// whole swarm would dial one more node.
+void Swarm::turn_to_second() {
+  if (second_ == kSelf || sources_.size() < 2) return;
+  const Source* holder = find_source(holder_);
+  if (holder == nullptr || !holder->feeds()) return;
+  const PeerId second = std::exchange(second_, kSelf);
+  if (has_room() && !tools_.detector.is_suspect(second)) subscribe(second, false);
+}
+
 // Only a source that serves this node displaces another. A whole copy is always worth keeping.
 void Swarm::drop_displaced() {
   if (!std::exchange(are_rings_reviewed_, true) && sources_.size() > kFewest) {

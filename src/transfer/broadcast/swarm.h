@@ -90,6 +90,8 @@ class Swarm : public ListHook<Swarm> {
   void set_holder(PeerId holder) { holder_ = holder; }
   // Subscribes at the holder, unless it is a source already.
   void ask_holder();
+  // A further primary. The few nodes that the holder serves also take blocks from there.
+  void set_second(PeerId peer) { second_ = peer; }
   // For a shared swarm: the peer has one of its objects, and becomes its holder if it has them all.
   void consider(PeerId peer);
 
@@ -184,12 +186,14 @@ class Swarm : public ListHook<Swarm> {
   // Ticks since a block last landed.
   Ticks starved_for() const { return tools_.context.ticks - last_block_tick_; }
   void on_introduced(std::span<const wire::Introduction> others);
+  void turn_to_second();
   void drop_displaced();
   void recruit();
 
   Tools& tools_;
   const Lane lane_;
   PeerId holder_;
+  PeerId second_ = kSelf;  // Until it has been subscribed to.
 
   std::vector<Member*> members_;
   std::vector<std::uint32_t> first_units_;  // The first data unit of each member.

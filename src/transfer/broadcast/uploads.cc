@@ -23,7 +23,7 @@ void Uploads::Seeding::note_taken(std::uint32_t unit) {
 
 std::optional<std::uint32_t> Uploads::Seeding::next() {
   while (!is_over()) {
-    const std::uint32_t unit = passed_++ % taken_.size();
+    const std::uint32_t unit = (first_ + passed_++) % taken_.size();
     if (!taken_.test(unit)) return unit;
   }
   return std::nullopt;
@@ -48,7 +48,11 @@ bool Uploads::on_subscribe(PeerId peer, const wire::Subscribe& request, const Bi
   const bool is_seeder = holds == wire::Holds::kWhole && store_.find(request.first)->primary;
   const auto [entry, is_new] = tables_.try_emplace(key, request, Rings(peers_));
   Table& table = entry->second;
-  if (is_new && is_seeder) table.seeding.emplace(request.data_units);
+  if (is_new && is_seeder) {
+    // A second seeder begins with the blocks that the first shows last.
+    const bool is_second = request.wants_neighbours == 0;
+    table.seeding.emplace(request.data_units, is_second ? request.data_units / 2 : 0);
+  }
   if (is_seeder && table.seeding && !table.seeding->is_over()) holds = wire::Holds::kSeeding;
 
   const bool had_slot = table.slot_of(peer) != nullptr;

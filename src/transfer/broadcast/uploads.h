@@ -50,7 +50,7 @@ class Uploads {
   // so that every block has left before any leaves twice.
   class Seeding {
    public:
-    explicit Seeding(std::uint32_t units) : taken_(units) {}
+    Seeding(std::uint32_t units, std::uint32_t first) : first_(first), taken_(units) {}
 
     bool is_over() const { return passed_ == 2 * taken_.size(); }
     std::uint32_t passed() const { return passed_; }
@@ -58,6 +58,7 @@ class Uploads {
     std::optional<std::uint32_t> next();
 
    private:
+    std::uint32_t first_;
     std::uint32_t passed_ = 0;
     Bitmap taken_;
   };

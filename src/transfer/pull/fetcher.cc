@@ -90,6 +90,11 @@ void Fetcher::start(Fetch& fetch) {
   tell_followers(fetch);
   if (fetch.download && fetch.holder->node() != kSelf) {
     fetch.download->take_from(fetch.holder->node());
+    Swarm* swarm = fetch.download->swarm();
+    const bool is_large = swarm != nullptr && !swarm->is_shared() &&
+                          fetch.ref.size >= context_.settings.shared_swarm_bytes;
+    const PeerId second = is_large ? second_holder_of(fetch.ref) : kSelf;
+    if (second != kSelf && is_well(second)) swarm->set_second(second);
   }
   keep_polling(fetch);
 }
