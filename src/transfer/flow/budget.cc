@@ -18,8 +18,10 @@ constexpr Duration kSlack = milliseconds(8);
 constexpr Duration kSendingSlack = milliseconds(3);
 // On a fast link, its pieces queue in the switch behind those of its readers' swarms.
 constexpr Duration kFastSendingSlack = milliseconds(5);
-// Several sources need little slack, since the others keep the link full while one is busy.
+// Several sources need little slack, since the others keep the link full while one is busy. On a
+// fast link, a piece also waits for threads at both ends, and for the pieces that they are on.
 constexpr Duration kSwarmSlack = milliseconds(1);
+constexpr Duration kFastSwarmSlack = milliseconds(2);
 // A peer that takes longer than this to answer is busy.
 constexpr Duration kPrompt = milliseconds(3);
 // Slack is queueing, in the switch and in the sockets, and a lone read waits behind it. So for
@@ -92,7 +94,8 @@ std::uint64_t Window::cost_of_exchange() const { return usual_latency_ > kPrompt
 std::uint64_t Window::size_in_swarm() const {
   const double rate = std::max(bytes_per_second_, budget_.link_rate_);
   const auto for_link =
-      kSmallestWindow + static_cast<std::uint64_t>(rate * in_seconds(kSwarmSlack));
+      kSmallestWindow + static_cast<std::uint64_t>(
+                            rate * in_seconds(rate > kFastLink ? kFastSwarmSlack : kSwarmSlack));
   return std::max(size_with(kShortSlack), std::min(for_link, size()));
 }
 
