@@ -239,7 +239,7 @@ void add_options(CLI::App& app, NodeOptions& options) {
   app.add_flag("--keep-oom-scores", options.keep_oom_scores,
                "Do not make the node the last choice of the kernel's OOM killer");
   app.add_option("--threads", options.threads,
-                 "Threads that move bytes (default: 1, and on fast links half the cores, up to 6)")
+                 "Threads that move bytes (default: 1, and on fast links half the cores, up to 9)")
       ->type_name("N")
       ->check(CLI::Range(1, 64).description(""));
   add_launchers_options(app, options);

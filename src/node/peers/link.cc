@@ -109,7 +109,7 @@ void Link::read() {
     unanswered_dial_ = false;
     if (got.count > 0 && answered_at_ == Time::min() && !was_accepted()) answered_at_ = used_at_;
     if (got.count <= 0 || !channel_.report(read)) return host_.on_broken(*this);
-    threads_.note_moved(socket_, got.count, reading_.took());
+    threads_.note_moved(socket_, got.count, 0, reading_.took());
     total += got.count;
     if (total >= kBulkRead) socket_.fd.note_bulk(got.count);
     if (total >= kFastRead && !std::exchange(is_widened_, true)) {
@@ -147,7 +147,7 @@ void Link::write() {
     if (!writing_.run(threads_.core_lock(), [&] { count = send_frame(unsent); })) return;
     if (count < 0) return host_.on_broken(*this);
     channel_.mark_sent(count);
-    threads_.note_moved(socket_, count, writing_.took());
+    threads_.note_moved(socket_, 0, count, writing_.took());
     total += count;
     awaits_writable_ = count == 0 || total >= kMostWrittenAtOnce;
   }

@@ -15,18 +15,22 @@ namespace {
 constexpr Duration kReviewEvery = std::chrono::milliseconds(5);
 // Bytes a second, in and out together. Below this, slow system calls show only a crowded machine.
 constexpr double kLeastRateForHelpers = 0.4e9;
-// A link that carries this may be far faster still, and there is no time to find out step by step.
-constexpr double kRateForAllHelpers = 4e9;
-// Of its time, for moving bytes. The rest goes on decisions, which no helper can share.
-constexpr double kShareOfThread = 0.5;
+// In one direction. A link that carries this may be far faster still, and there is no time to find
+// out step by step.
+constexpr double kRateForAllHelpers = 3.5e9;
+// Of its time, for moving bytes. The rest goes on decisions, which no helper can share. Helpers are
+// kept busier: one that is often idle is woken for single packets, and contends for the lock.
+constexpr double kShareOfFirstThread = 0.5;
+constexpr double kShareOfHelper = 0.8;
 // Of a core. On a crowded machine bytes take longer, and more threads would only delay small reads.
 constexpr double kBusyThread = 0.75;
 constexpr Duration kHelpersStay = std::chrono::seconds(1);
+constexpr Duration kSpareHelperStays = std::chrono::milliseconds(50);
 constexpr std::uint64_t kLeastToDeal = 64 * kKiB;  // Of one link, between two reviews.
 
-// Half of the cores are left to the workers. More than six threads would wait for the lock.
+// Half of the cores are left to the workers. A fast peer has only so many connections.
 std::size_t threads_for_this_machine() {
-  return std::clamp<std::size_t>(os::usable_cores() / 2, 1, 6);
+  return std::clamp<std::size_t>(os::usable_cores() / 2, 1, 9);
 }
 
 }  // namespace
@@ -75,32 +79,45 @@ void IoThreads::run_once(os::Poller& poller, Time latest) {
   host_.serve(poller);
 }
 
-void IoThreads::note_moved(Socket& socket, std::uint64_t bytes, Duration took) {
-  bytes_ += bytes;
+void IoThreads::note_moved(Socket& socket, std::uint64_t read, std::uint64_t written,
+                           Duration took) {
+  read_ += read;
+  written_ += written;
   moving_ += took;
-  socket.bytes += bytes;
+  socket.bytes += read + written;
   if (socket.bytes >= kLeastToDeal) enlist(carrying_, socket);
 }
 
 // One thread at a time reads a link, so a single busy link has no use for helpers.
 std::size_t IoThreads::measure_need(Duration elapsed) {
   const double seconds = in_seconds(elapsed);
-  const double rate = static_cast<double>(std::exchange(bytes_, 0)) / seconds;
-  const double steady_rate = std::min(rate, std::exchange(last_rate_, rate));
+  const double in = static_cast<double>(std::exchange(read_, 0)) / seconds;
+  const double out = static_cast<double>(std::exchange(written_, 0)) / seconds;
+  const double steady_rate =
+      std::min(std::max(in, out), std::exchange(last_rate_, std::max(in, out)));
   const double moving = in_seconds(std::exchange(moving_, {})) / seconds;
+  const double steady_moving = std::min(moving, std::exchange(last_moving_, moving));
   const double cpu_seconds = static_cast<double>(std::clock()) / CLOCKS_PER_SEC;
   const double cores = (cpu_seconds - std::exchange(cpu_seconds_, cpu_seconds)) / seconds;
-  if (rate < kLeastRateForHelpers || carrying_.size() <= 1) return 1;
+  if (in + out < kLeastRateForHelpers || carrying_.size() <= 1) return 1;
   if (steady_rate >= kRateForAllHelpers) return full_size_;
-  const double filled = std::min(moving / kShareOfThread, cores / kBusyThread);
+  const double first = std::min(moving / kShareOfFirstThread, 1.0);
+  const double filled =
+      std::min(std::max(first, steady_moving / kShareOfHelper), cores / kBusyThread);
   return std::min(full_size_, 1 + static_cast<std::size_t>(filled));
 }
 
 void IoThreads::review(Time now) {
   const Duration elapsed = now - std::exchange(reviewed_at_, now);
   const std::size_t needed = is_size_fixed_ ? full_size_ : measure_need(elapsed);
-  if (2 * needed > size()) helpers_needed_until_ = now + kHelpersStay;
-  const std::size_t wanted = now < helpers_needed_until_ ? std::max(needed, size()) : needed;
+  if (needed > 1) helpers_needed_until_ = now + kHelpersStay;
+  // A pause shows nothing about how many the traffic needs.
+  if (needed >= size() || needed == 1) all_needed_until_ = now + kSpareHelperStays;
+  std::size_t wanted = now < helpers_needed_until_ ? std::max(needed, size()) : needed;
+  if (now >= all_needed_until_) {
+    --wanted;
+    all_needed_until_ = now + kSpareHelperStays;
+  }
   while (size() < wanted && start_helper()) {
   }
   while (size() > wanted) stop_helper();

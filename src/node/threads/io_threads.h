@@ -1,6 +1,5 @@
-// The node's threads. A node has one until it moves payload fast. It then starts as many helpers
-// as that keeps half busy, and deals the busy links among them. They end after a second of slower
-// traffic.
+// The node's threads. A node has one until it moves payload fast. It then has as many helpers as
+// that keeps busy, and deals the busy links among them. They end after a second of slow traffic.
 //
 // All run the same loop under the CoreLock, and differ only in the sockets that they poll. So the
 // thread that reads a block also checks it, decides what follows and sends that, and no byte or
@@ -118,7 +117,7 @@ class IoThreads {
   void stop() { stopping_ = true; }
 
   CoreLock& core_lock() { return core_lock_; }
-  void note_moved(Socket& socket, std::uint64_t bytes, Duration took);
+  void note_moved(Socket& socket, std::uint64_t read, std::uint64_t written, Duration took);
 
  private:
   struct Thread {
@@ -162,12 +161,15 @@ class IoThreads {
   std::vector<std::unique_ptr<Helper>> helpers_;
 
   List<Socket, Carrying> carrying_;
-  std::uint64_t bytes_ = 0;
+  std::uint64_t read_ = 0;
+  std::uint64_t written_ = 0;
   Duration moving_{};  // The time that those took, on all threads.
   Time reviewed_at_;
-  double last_rate_ = 0;
+  double last_rate_ = 0;  // In the busier direction.
+  double last_moving_ = 0;
   double cpu_seconds_ = 0;  // Of the process, at the last review.
   Time helpers_needed_until_;
+  Time all_needed_until_;
 };
 
 }  // namespace plasmid
