@@ -69,7 +69,7 @@ wheel: needs-wheel
 	    --wheel-dir $(DIST) build/wheel/*.whl
 
 measure: needs-test all
-	echo current wave peers | xargs -n 1 $(BIN)/python bench/measure.py \
+	echo defaults current wave peers | xargs -n 1 $(BIN)/python bench/measure.py \
 	    --commit $$(git describe --always --dirty --exclude '*')
 
 figures: needs-test

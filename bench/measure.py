@@ -17,9 +17,11 @@ from typing import Any, NamedTuple
 from plasmid_bench.network import Loopback
 
 ROOT = Path(__file__).resolve().parent.parent
-SEED = 7141  # Nothing was tuned on it. Take a new one for each version.
+SEED = 9203  # Nothing was tuned on it. Take a new one for each version.
 PATIENCE_SECONDS = 400
-PLAIN = "--encrypt=false --no-job"  # As every version spells it.
+# As every version spells them.
+PLAIN = "--encrypt=false --no-job"
+DEFAULT = "--encrypt --in-job 2"
 
 
 class Case(NamedTuple):
@@ -29,11 +31,11 @@ class Case(NamedTuple):
     figures: dict[str, str]
 
 
-def job(options: str, mode: str = "cold") -> Case:
+def job(options: str, mode: str = "cold", settings: str = PLAIN) -> Case:
     """One run of the main job."""
     keys = {"s": "seconds", "limit": "wire_limit_seconds", "cpu": "cpu_seconds_per_gb"}
     figures = {name: f"{mode}/median/{key}" for name, key in keys.items()}
-    return Case(f"job --profile {options} {PLAIN} --mode {mode} --runs 1 --seed {SEED}", figures)
+    return Case(f"job --profile {options} {settings} --mode {mode} --runs 1 --seed {SEED}", figures)
 
 
 def job_on_peer(options: str, **variants: str) -> Case:
@@ -43,7 +45,7 @@ def job_on_peer(options: str, **variants: str) -> Case:
 
 
 def encrypted(case: Case) -> Case:
-    return Case(f"{case.command.replace('--encrypt=false', '')} --encrypt", case.figures)
+    return Case(f"{case.command} --encrypt", case.figures)
 
 
 def wave(variant: str) -> Case:
@@ -111,8 +113,6 @@ CURRENT = PREVIOUS | {
     "racks": job("wide --racks 15"),
     "pair-25g": links("pair", "--rate 25Gbit --connection-rate 5Gbit"),
     "three-100g": links("broadcast", "--peers 3 --rate 100Gbit"),
-    "rack-tls": encrypted(job("rack")),
-    "dense-tls": encrypted(job("dense")),
     "broadcast": job(BROADCAST),
     "pipeline": Case("examples/pipeline.py", {"s": "seconds"}),
     # The cores limit these peers, so they must be measured on the same machine as Plasmid.
@@ -120,6 +120,15 @@ CURRENT = PREVIOUS | {
     "ucx": peer("ucx --threads 14", "gbit"),
     "mooncake": peer("mooncake --threads 16", "gbit"),
     "valkey": peer("valkey", "mset", "mget", "get"),
+}
+DEFAULTS = {
+    "dense": job("dense", "cold", DEFAULT),
+    "dense-warm": job("dense", "warm", DEFAULT),
+    "rack": job("rack", "cold", DEFAULT),
+    "cohort": job("cohort", "cold", DEFAULT),
+    "pair": links("pair"),
+    "pair-encrypted": encrypted(links("pair")),
+    "ucx": peer("ucx --threads 5", "gbit"),  # Ten processes, for as many cores as the pair uses.
 }
 WAVE = {
     "silent": wave("silent"),
@@ -135,7 +144,14 @@ PEERS = {
     "dask": dask("broadcast", "plain"),
     "replicate": dask("replicate", "plain"),
 }
-SERIES = {"current": CURRENT, "wave": WAVE, "previous": PREVIOUS, "first": FIRST, "peers": PEERS}
+SERIES = {
+    "defaults": DEFAULTS,
+    "current": CURRENT,
+    "wave": WAVE,
+    "previous": PREVIOUS,
+    "first": FIRST,
+    "peers": PEERS,
+}
 
 
 def output_of(case: Case, checkout: Path | None) -> Any:
