@@ -1,6 +1,6 @@
 # On fast links, a swarm's shares follow the link's best rate, and threads follow their work
 
-2027-01-08, built in 0650864b, eba07a76 and a6308853. **Stands.** `dense` meets its goals without encryption. Most others are missed, chiefly for want of cores on the benchmark's one machine.
+2027-01-08, built in 0650864b, eba07a76 and a6308853. **Stands.** `dense` meets its goals without encryption. Most others are missed, chiefly for want of cores on the benchmark's one machine. [Their number and a swarm's slack have since changed](dense-with-the-defaults.md).
 
 ## The problem
 With [stripes](connections.md), `dense` still took 1.45 to 1.65 times its [wire limit](README.md#terms) cold, and `rack` warm had gone from 1.41 to 1.52.
