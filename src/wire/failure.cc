@@ -137,6 +137,8 @@ Error describe(const Failure& failure, const ObjectId& object) {
 }
 
 Error not_sent(const Failure& failure) {
+  if (failure.cause == Cause::kForeignObject)
+    return {failure.code, std::string(explain(failure.cause))};
   const char* what =
       failure.is_of_catalog() ? "this call needs the catalog at" : "nothing could be sent to";
   return {failure.code,

@@ -4,6 +4,7 @@ import contextlib
 import os
 import shutil
 import subprocess
+import time
 from pathlib import Path
 
 import pytest
@@ -242,11 +243,12 @@ def test_its_requests_do_not_grow_with_objects(scratch, cleanup):
     here, there = (plasmid.connect(node.socket) for node in catalog.start_nodes(2))
 
     def requests_for(count: int) -> float:
-        before = catalog.metric("requests_total")
+        """Beyond those that time brings: two a second from the writer, and the reader's usage."""
+        before, began = catalog.metric("requests_total"), time.monotonic()
         with here.job("many") as job:
             refs = [here.put(b"x", job=job) for _ in range(count)]
             there.get_many(refs + here.scatter([b"y"] * count, [there.node] * count))
             assert len(there.refs(job)) == count
-        return catalog.metric("requests_total") - before
+        return catalog.metric("requests_total") - before - 2.5 * (time.monotonic() - began)
 
     assert requests_for(10_000) < requests_for(10) + 20

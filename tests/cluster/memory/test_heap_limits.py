@@ -67,7 +67,8 @@ def test_the_documented_size_holds_its_objects_and_the_holes_between_them(confin
 def test_frees_of_datasets_leave_the_heap_to_other_calls(confine):
     store = confine(0).connect()
     for number in range(150_000):
-        plasmid.datasets.free(store, f"dataset-01{number:030x}")
+        with pytest.raises(plasmid.InvalidArgument, match="no member"):
+            plasmid.datasets.free(store, f"dataset-01{number:030x}")
     store.put_many([b"x"] * 5000)
 
 
