@@ -22,6 +22,10 @@ Medians and ranges of three alternating runs on 32 idle cores of a Zen 3, which 
 The floor is a bare program that moves 3 GB over six connections with the same cipher, and checks each block: 88 Gbit/s (74-91) at 0.84 CPU s/GB (0.82-0.98). It has no ramp, whereas a node adds threads and connections during a transfer that lasts 0.4 s.
 The cold nodes are `job --profile wide --mode cold --nodes 100 --scale 0.002 --arguments 150 --rate none --no-job`.
 On 60 nodes, `crumbs` made 40,260 sends and 33,536 `recvmsg` calls, so a frame takes one of each at most.
+A connection that has carried an object leaves 8.6 KiB of private memory at each end, against 8.2 in clear text (60 nodes, one run).
+
+**What is left of a cold connection** is about 27 system calls for both ends, of which nine set options, and two more wakeups. In `crumbs` on 96 nodes, the calls that could be saved (`TCP_INFO`, and the probe for a spare descriptor) are 1% of the nodes' time, so they stay.
+About an eighth more connections are made than there are pairs, since both ends may dial at once.
 
 ## The design
 ### The handshake
@@ -77,7 +81,7 @@ Earlier probes gave BoringSSL 0.15 without AVX-512, against ipsec-mb's 0.10, and
 In `crumbs` on 96 nodes, the handshake's cryptography went from 8.7% of the nodes' CPU time to 5.5%. Reusing ephemeral keys would save the key pairs, now 1.5%. Noise forbids it, and an acceptor that did it could have whole connections replayed to it.
 
 The first version hashed with BLAKE2b, and made cold nodes 6% dearer in clear text. Noise takes 68 compressions at each end, where the old handshake took ten. SHA-256 on the processor's instructions brought both ends from 25 or 30 µs to 11.
-That takes OpenSSL's deprecated `SHA256_Init`, which needs no allocation and no set-up.
+That takes OpenSSL's deprecated `SHA256_Init`, which allocates nothing. Linked by Zig, as in the wheel, it first took 35 to 43 µs: OpenSSL examines the processor from an `.init` section, which that program never runs. So we start OpenSSL ourselves.
 
 ## The options for records
 | CPU s/GB with AVX2, one thread, records of 16 KiB | |

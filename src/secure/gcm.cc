@@ -100,7 +100,7 @@ void run_vaes(auto&&...) { check(false, "this build has the engine"); }
 
 }  // namespace
 
-// A node that has VAES never sets OpenSSL up.
+// A node that has VAES never loads OpenSSL's configuration or providers.
 std::optional<Engine> Gcm::fastest() {
   static const Engine engine = widest_engine();
   if (engine == Engine::kOpenSsl && openssl_cipher() == nullptr) return std::nullopt;

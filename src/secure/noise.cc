@@ -1,5 +1,6 @@
 #include "secure/noise.h"
 
+#include <openssl/crypto.h>
 #include <openssl/sha.h>
 #include <sodium/crypto_scalarmult_curve25519.h>
 
@@ -21,6 +22,8 @@ using Digest = Secret<32>;
 #pragma GCC diagnostic push
 #pragma GCC diagnostic ignored "-Wdeprecated-declarations"
 Digest hash_of(std::initializer_list<Bytes> parts) {
+  // In the wheel, OpenSSL examines the processor only when it is started. This option does no more.
+  [[maybe_unused]] static const int started = OPENSSL_init_crypto(OPENSSL_INIT_ATFORK, nullptr);
   Digest digest;
   SHA256_CTX state;
   SHA256_Init(&state);
