@@ -179,12 +179,6 @@ class Peers {
   // As its latest word about a copy had it.
   std::optional<std::uint64_t>& incarnation(PeerId id) { return at(id).incarnation; }
 
-  // A peer that has lately scattered to this node is probably still filling its own link.
-  void note_scatter(PeerId id) { at(id).scattered_at = context_.now; }
-  bool is_scattering(PeerId id) const {
-    return at(id).scattered_at > context_.now - context_.length_of(kConnectWithin);
-  }
-
   void send_encoded(PeerId link, Bytes messages) { extend(outbox(link), messages); }
   template <class M>
   void send(PeerId link, const M& message) {
@@ -240,7 +234,6 @@ class Peers {
     wire::Rack rack{};
     std::uint32_t exchanges = 0;
     std::optional<std::uint64_t> incarnation{};
-    Time scattered_at = Time::min();
   };
 
   Peer& at(PeerId id) { return peers_[static_cast<std::size_t>(id)]; }

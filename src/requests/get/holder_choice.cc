@@ -3,7 +3,7 @@
 namespace plasmid {
 namespace {
 
-// A home with this much is asked anyway.
+// A home with this much is asked anyway. Readers of one list must also meet in that home's swarm.
 constexpr std::uint64_t kWorthAnExchange = 256 * kKiB;
 
 }  // namespace
@@ -18,7 +18,9 @@ void HolderChoice::add(const Ref& ref) {
   const std::uint32_t home = number_of(transfer_.peers().id_of(ref.home));
   holders_[home].bytes_at_home += ref.size;
   const PeerId second = transfer_.fetcher().second_holder_of(ref);
-  objects_.push_back({home, second == kSelf ? home : number_of(second)});
+  objects_.push_back({home, second == kSelf ? home : number_of(second), ref.home == ref.owner_node,
+                      transfer_.peers().address(second) == ref.owner_node});
+  if (ref.home != ref.owner_node) ++scattered_;
   has_choice_ = has_choice_ || second != kSelf;
 }
 
@@ -36,24 +38,21 @@ void HolderChoice::assign(Object& object, std::uint32_t holder) {
   object = {holder, holder};
 }
 
-std::uint8_t HolderChoice::fitness_of(PeerId peer) const {
-  if (!transfer_.fetcher().is_well(peer)) return 0;
-  return transfer_.peers().is_scattering(peer) ? 1 : 2;
-}
-
 // The first pass is exact: a holder whose every other object is settled is never the better one.
 // The second takes the holder that has more left. An exchange that another gather has open breaks a
 // tie.
 void HolderChoice::cover() {
-  for (Holder& holder : holders_) holder.fitness = fitness_of(holder.peer);
+  for (Holder& holder : holders_) holder.is_well = transfer_.fetcher().is_well(holder.peer);
+  const bool are_scattered = 2 * scattered_ > objects_.size();
   for (Object& object : objects_) {
     const Holder& home = holders_[object.home];
-    const std::uint8_t other = holders_[object.second].fitness;
-    if (other > home.fitness && home.bytes_at_home < swarm_bytes_) {
-      object.home = object.second;
-    } else if (other != home.fitness || other == 0 ||
-               home.bytes_at_home >= std::min(kWorthAnExchange, swarm_bytes_)) {
+    const bool spares_home = are_scattered && object.was_put_at_home;
+    const bool spares_second = are_scattered && object.was_put_at_second && home.is_well;
+    if ((home.bytes_at_home >= kWorthAnExchange && !spares_home) || spares_second ||
+        !holders_[object.second].is_well) {
       object.second = object.home;
+    } else if (!home.is_well || spares_home) {
+      object.home = object.second;
     }
     if (object.second == object.home) {
       holders_[object.home].is_asked = true;

@@ -1,9 +1,10 @@
 // Says from which holder a gather takes each of its small objects, and sorts them by holder.
 //
 // An exchange with one more holder costs as much as a dozen more objects in an open one. So where a
-// ref names two holders, the objects go to as few as a greedy vertex cover finds. A holder
-// that is busy scattering is spared first, since the whole job waits for its link. See
+// ref names two holders, the objects go to as few as a greedy vertex cover finds. See
 // journal/thin-exchanges.md.
+//
+// The node that has scattered objects is asked for none that another has: it had to send them all.
 #pragma once
 
 #include <boost/container/small_vector.hpp>
@@ -20,11 +21,10 @@ class HolderChoice {
     std::uint32_t open = 0;  // Objects that it holds, and for which none is chosen yet.
     std::uint64_t bytes_at_home = 0;
     bool is_asked = false;
-    std::uint8_t fitness = 0;  // See fitness_of().
+    bool is_well = false;
   };
 
-  HolderChoice(const Settings& settings, Transfer& transfer, std::size_t objects)
-      : transfer_(transfer), swarm_bytes_(settings.shared_swarm_bytes) {
+  HolderChoice(Transfer& transfer, std::size_t objects) : transfer_(transfer) {
     objects_.reserve(objects);
   }
 
@@ -40,18 +40,19 @@ class HolderChoice {
   struct Object {
     std::uint32_t home;
     std::uint32_t second;
+    bool was_put_at_home = false;
+    bool was_put_at_second = false;
   };
 
   std::uint32_t number_of(PeerId peer);
-  std::uint8_t fitness_of(PeerId peer) const;
   void cover();
   void assign(Object& object, std::uint32_t holder);
 
   Transfer& transfer_;
-  const std::uint64_t swarm_bytes_;  // Readers of so long a list must meet in its home's swarm.
   boost::container::small_vector<Holder, 16> holders_;
   boost::container::small_vector<Object, 16> objects_;
   Map<PeerId, std::uint32_t> numbers_;
+  std::size_t scattered_ = 0;  // Objects whose home is not where they were put.
   bool has_choice_ = false;
 };
 

@@ -301,13 +301,6 @@ TEST_F(ChoosingHolders, WithNothingToGainItAsksTheHomes) {
   EXPECT_THAT(grants(), ElementsAre(1, 0, 1, 0));
 }
 
-TEST_F(ChoosingHolders, AHolderThatIsScatteringIsSpared) {
-  hear(4, encoded(Offer{ref_of(100, kKiB), Offer::kHeld, wire::Keep::kScattered}));
-  sent_to(4).clear();
-  get({{1, 4}, {2, 4}, {4, 3}});
-  EXPECT_THAT(grants(), ElementsAre(1, 1, 1, 0));
-}
-
 TEST_F(ChoosingHolders, AHomeWithMuchToGiveIsAsked) {
   get({{1, 4}, {2, 4}}, 256 * kKiB);
   EXPECT_THAT(grants(), ElementsAre(1, 1, 0, 0));
