@@ -33,7 +33,7 @@ Now [a small catalog](catalog.md) records the members, the jobs and what they sa
 | Decision | Does it stand? |
 |---|---|
 | [The worker that makes an object owns it, and the ref says where to look first](ownership.md) | Stands for a worker's objects. Those of [jobs](jobs.md) have no owner |
-| [No payload moves without a grant from the receiver](grants.md) | Stands |
+| [No payload moves without a grant from the receiver](grants.md) | Stands, but for [standing credit](thin-exchanges.md#standing-credit) |
 | [Pushes wait in one queue for each destination, and share the link by deficit round robin](push-scheduler.md) | Stands |
 | [Nodes exchange plain structs over one TCP connection, with epoll and cubic](transport.md) | Partly: [probes](failure-detector.md), [the view](membership.md) and [fast links](connections.md) now have connections of their own |
 
@@ -57,6 +57,7 @@ Now [a small catalog](catalog.md) records the members, the jobs and what they sa
 | [A small call is one round trip to the node, and the caller reads its own reply](small-calls.md) | Stands, and a shared page now carries the round trip |
 | [Millions of small objects get segmented tables and fewer, fuller exchanges](small-objects.md) | Stands |
 | [Small objects travel in runs, and get a fetch only when they meet trouble](runs-of-objects.md) | Stands |
+| [A thin exchange is one request and one reply](thin-exchanges.md) | Stands |
 | [Remove six mechanisms that served only benchmarks](removals.md) | Partly: [one of the six came back](small-calls.md#the-hatch-comes-back) |
 
 ### Memory

@@ -1,6 +1,6 @@
 # No payload moves without a grant from the receiver
 
-2027-01-04, built in 0a4480a. **Stands.**
+2027-01-04, built in 0a4480a. **Stands,** but small objects now have [standing credit, and need no ack](thin-exchanges.md).
 
 ## The problem
 When 300 senders each push a 5 MB chunk to one node, 1.5 GB can sit in buffers before a byte reaches the store. No sender can prevent that, because only the
