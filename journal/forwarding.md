@@ -24,6 +24,9 @@ A prototype that handled no failure, with 96 nodes and four objects for a peer, 
 **Hedging.** A partner is late after four times the median of the partners' paces, scaled by the bytes ahead, and 10 ms at least. The home then asks another, and cancels the loser.
 Hedges spend a budget that other traffic refills by one part in 32. A partner that has lost comes last for 16 times as long as it held the put up, doubling each time, and what waits for it needs no budget.
 
+**Choice.** Partners take turns of 1 MiB, so all producers' small objects share frames on one warm connection. While a small batch is unanswered and not late, the next goes on filling. A partner with an eighth of another's room misses most of its turns.
+Once all 64 in line have lately declined as crowded, the home insists.
+
 **Why `Stored` waits.** The founder keeps its staged copy until then, and needs no state for a second answer. A reset, a cancellation and a silent home are handled as for one copy.
 
 ## What it does to the invariants
@@ -41,7 +44,38 @@ Hedges spend a budget that other traffic refills by one part in 32. A partner th
 | The partner reports within three ticks, as for cache | In `crumbs` a call takes about that long, so each call and home would have had its `Holdings` round again. Not built |
 | A chain for three copies | The home sends both further copies, so its link carries twice as much, and one path serves any number. Not raced |
 
+## What it gained
+All these are from four cores of a machine with a load of 50 to 100, so trust ratios and counts. The old path is that of detached objects with two copies, which took turns with the new in one cluster. All is encrypted.
+
+| `plasmid bench producer --nodes 48`: µs for an object of 1 to 200 KB, medians of three | The producer's node | All nodes | A single put of 1 KB |
+|---|--:|--:|--:|
+| A worker's object | 39 | 107 | 9 |
+| A job of one copy | 45 | 116 | 17 |
+| **A job of two, forwarded** | **63** | **266** | **303** |
+| Two copies by the steward | 86 | 328 | 1,017 |
+
+So forwarding by itself gives 0.74 on the producer, where the prototype gave 0.70. **The goal of 40 µs is missed on that machine,** where a plain scatter takes nearly as much. The time under the lock was not measured apart.
+With objects of 1 to 2 KB the profile is flat: the kernel has 39%, `malloc` 8%, `PushQueues` 6%, and `Directory`, `Steward` and `Commits` 4% together. So we did not tune those.
+
+| Change, by itself | Before | After |
+|---|--:|--:|
+| Forwarding: TCP segments for a single put, among 12 nodes | 6.5 | 4.1 |
+| Forwarding: its median time | 1.0 ms | 0.33 to 0.45 ms |
+| The home remembers who is crowded: the same in stores that are 78% full | 26 segments, 4.2 to 4.7 ms | 4.1 segments, 0.56 to 0.61 ms |
+| A small put's bytes go with its request, and its answer ends it: trips to the node | 3, and a cancel | 2 |
+| Batches fill until the one ahead is late, and not for 10 ms at most: forwards for an object, in `crumbs` on 96 nodes, single runs | 0.040 | 0.033 |
+| No report follows an answer unless it is pressing: reports for an object there, beside other changes | 0.070 | 0.046 |
+
+A node that has news for 32 stewards or more now reports its cache every nine ticks, and not every three. That was counted on paper only: in `crumbs` it has 100.
+With one link of 20 cut to a hundredth (`plasmid bench wave --writes --variant slow --scale 0.1`, two runs), scatters took 1.4 to 1.5 times their calm time, and no call failed.
+
+## Wrong guesses
+- **That one pace would do for all sizes.** By reading: after small puts, a large object on a slow link looks late at once, and its hedge takes half of the home's own link. Large loads now have a pace of their own, and count all that the home has open.
+- **That hedges would be rare in a calm cluster.** Where nodes share cores they used half of a budget of a sixteenth, for nothing. It is now a thirty-second.
+- **That a put could take one trip.** Its caller must know the number before it may give up, or a late answer leaks the object. Numbers that are taken in advance would keep the share open.
+
 ## What it costs
 - A witness's log keeps 8 bytes for each number from the share's oldest unfinished put on. A draft that stays open for a long time holds that back for all its node's puts into that job.
+- A witness logs an object before its put is over. If that put fails, and its founder dies before the catalog has the free, a list can call the object lost. That was so before only after a commit.
 - A copy whose home dies before it has answered is unknown to the steward for up to `T/2`.
 - There are still two ways to make a put's copies. The steward's is needed for workers' objects anyway, but its commit, of about 250 lines, now serves only the cases of P6.
