@@ -71,7 +71,7 @@ With one link of 20 cut to a hundredth (`plasmid bench wave --writes --variant s
 
 ## Wrong guesses
 - **That one pace would do for all sizes.** By reading: after small puts, a large object on a slow link looks late at once, and its hedge takes half of the home's own link. Large loads now have a pace of their own, and count all that the home has open.
-- **That hedges would be rare in a calm cluster.** Where nodes share cores they used half of a budget of a sixteenth, for nothing. It is now a thirty-second.
+- **That hedges would be rare in a calm cluster.** Where nodes share cores they sent 3% of the objects twice, which was half of their budget. The budget is now 3%.
 - **That a put could take one trip.** Its caller must know the number before it may give up, or a late answer leaks the object. Numbers that are taken in advance would keep the share open.
 
 ## What it costs
