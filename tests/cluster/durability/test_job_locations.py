@@ -51,3 +51,16 @@ def test_locations_raises_on_a_node_that_is_cut_off(start_testbed):
         store.locations(ref)
     heal()
     assert set(when_whole(lambda: store.locations(ref))) >= set(holders)
+
+
+def test_a_node_that_reads_from_dozens_of_shares_still_reports_and_obeys_frees(start_cluster):
+    cluster = start_cluster(2, timeout=TIMEOUT)
+    writer, reader = cluster.connect(0), cluster.connect(1)
+    jobs = [writer.job(f"sample {number}", copies=1) for number in range(48)]
+    refs = [writer.put(b"GATTACA", job=job) for job in jobs]
+    assert reader.get_many(refs) == [b"GATTACA"] * len(refs)
+    writer.free(refs[::2])
+    wait_until(lambda: reader.stats()["objects"] == len(refs) // 2, "the freed copies have gone")
+    wait_until(
+        lambda: all(reader.node in writer.locations(ref) for ref in refs[1::2]), "the rest is known"
+    )
