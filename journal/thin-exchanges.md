@@ -47,7 +47,15 @@ Three things were not obvious.
 - **An unasked piece measures no latency.** It comes with its offer, and would teach the windows that the peer is no distance away.
 - **Pieces overtake messages** that do not fit in a frame. An unasked piece must not overtake its offer.
 
-The cost is that all holders of credit may send at once: up to 16 MiB by default, where a window is about 1 MiB. On a slow link their bytes are then late, and they go back to grants. That case was not measured.
+The cost is that all holders of credit may send at once: up to 16 MiB by default, where a window is about 1 MiB. They go back to grants only if TCP takes half a tick to deliver.
+**So a lone read waits longer on a slow link that many senders fill with small scatters.** Sixty nodes scattered batches of 100 KB to one for 7 s, at 100 Mbit/s, in one run of each row.
+
+| `--inflight` | Scatters | Their median and longest, s | A lone get's median and longest, ms |
+|---|--:|---|---|
+| 1 MiB, which has no credit, and a window of a quarter of the usual | 884 | 0.49, 0.55 | 12, 43 |
+| 64 MiB | 883 | 0.27, 1.21 | 120, 277 |
+
+Stopping credit after a slow lone read would mend that, but would also stop it in `cohort`, whose reads are slow for want of cores. The receiver needs a sign that only the network gives, such as TCP's round trip. That was not built.
 
 ## Fewer exchanges
 - **Gathers join** by Nagle's rule, if a holder's answers take twice as long as its quickest did. So a holder that is only far delays nothing, and a get of one object never waits.
