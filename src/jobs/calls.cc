@@ -157,7 +157,8 @@ void FreeCall::on_answered() {
 void FreeCall::on_batch_done(const Failure& refusal) {
   if (stage_ == Stage::kAnnouncing) return finish({});
   if (refusal) return finish(refusal);
-  if (jobs_.frees().to_record().was_foreign(share_.owner))
+  // With a fixed roster, no catalog has admitted the members.
+  if (jobs_.frees().to_record().was_foreign(share_.owner) && !context_.settings.has_fixed_roster)
     return finish({ErrorCode::kInvalidArgument, Cause::kForeignObject, context_.settings.self});
   stage_ = Stage::kTelling;
   Share& share = cluster_.shares.learn(share_);
