@@ -64,9 +64,25 @@ bool KeysPart::load(Table table, FieldReader& key, FieldReader& value) {
                   value.take_list<std::string>()};
     if (host_.shares().job_of_unfreed(record.ref.id) != job)
       unswept_.emplace_back(record.ref.id, ObjectId{row.owner, record.ref.id.number + 1});
-    if (record.key.empty() || !records_.insert(std::move(record)).second) return false;
+    if (record.key.empty()) return false;
+    unindexed_.push_back(std::move(record));
   }
   return true;
+}
+
+// Tags rise within a connection, so its requests keep their order.
+void KeysPart::index_some() {
+  for (std::size_t left = 4 * kKeysInStep; left > 0 && !unindexed_.empty(); --left) {
+    records_.insert(std::move(unindexed_.front()));
+    unindexed_.pop_front();
+  }
+  if (!unindexed_.empty()) return;
+  for (const auto& [id, waiting] : std::exchange(put_off_, {})) {
+    const auto& [call, encoded] = waiting;
+    Bytes request = encoded;
+    if (!on_request(call, wire::take_message(request).value()))
+      host_.refuse(call, ErrorCode::kInvalidArgument, "the request about keys is malformed");
+  }
 }
 
 void KeysPart::write_rows() {
@@ -90,7 +106,7 @@ void KeysPart::write_row(const ObjectId& row) {
 }
 
 bool KeysPart::exists(const Record& record) const {
-  return unswept_.empty() || host_.shares().job_of_unfreed(record.ref.id) != JobId{};
+  return unswept_.empty() || host_.shares().job_of_unfreed(record.ref.id) == record.job;
 }
 
 const KeysPart::Record* KeysPart::find(const Name& name) const {
@@ -105,12 +121,18 @@ KeysPart::Records::iterator KeysPart::end_of_prefix(const Name& prefix) const {
 }
 
 bool KeysPart::on_request(const Call& call, const wire::Message& request) {
+  using Requests = wire::Kinds<wire::WriteKeys, wire::AskKeys, wire::FreeUnnamed>;
+  if (!unindexed_.empty()) {
+    return Requests::dispatch(request, [&](const auto& message) {
+      wire::append((put_off_[{call.session, call.tag}] = {call, {}}).second, message);
+    });
+  }
   const wire::Cases cases{
       [&](const wire::In<wire::WriteKeys>& keys) { return write(call, keys); },
       [&](const wire::In<wire::AskKeys>& question) { return ask(call, question); },
       [&](const wire::In<wire::FreeUnnamed>& frees) { return free_unnamed(call, frees.items); },
   };
-  return wire::Kinds<wire::WriteKeys, wire::AskKeys, wire::FreeUnnamed>::dispatch(request, cases);
+  return Requests::dispatch(request, cases);
 }
 
 bool KeysPart::can_name(JobId job, std::span<const wire::In<wire::KeyRecord>> records) {
@@ -287,6 +309,7 @@ KeysPart::Questions::iterator KeysPart::answer(Questions::iterator question, Byt
 }
 
 void KeysPart::on_cancel(const Call& call) {
+  put_off_.erase({call.session, call.tag});
   const auto waiter = waiting_.extract({call.session, call.tag});
   if (!waiter) return;
   waiter.mapped()->second.erase(waiter.key());
@@ -294,6 +317,8 @@ void KeysPart::on_cancel(const Call& call) {
 }
 
 void KeysPart::on_closed(const Call& last) {
+  put_off_.erase(put_off_.lower_bound({last.session, 0}),
+                 put_off_.upper_bound({last.session, UINT64_MAX}));
   auto next = waiting_.lower_bound({last.session, 0});
   while (next != waiting_.end() && next->first.first == last.session)
     on_cancel({last.session, (next++)->first.second});
@@ -310,10 +335,12 @@ void KeysPart::on_job_ended(JobId job) {
 void KeysPart::on_freed(OwnerId share, const NumberSet::Run& run) {
   const auto bounds = bounds_of(share, run);
   const auto first = by_object().lower_bound(bounds.first);
-  if (first != by_object().end() && first->object() < bounds.second) unswept_.push_back(bounds);
+  if (!unindexed_.empty() || (first != by_object().end() && first->object() < bounds.second))
+    unswept_.push_back(bounds);
 }
 
 void KeysPart::flush() {
+  if (!unindexed_.empty()) return index_some();
   for (std::size_t seen = 0; seen < kKeysInStep && !unswept_.empty(); ++seen) {
     auto& [from, to] = unswept_.front();
     const auto next = by_object().lower_bound(from);

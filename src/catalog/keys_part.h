@@ -24,11 +24,14 @@ class KeysPart final : public Part {
   explicit KeysPart(Host& host) : host_(host) {}
 
   bool load(Table table, FieldReader& key, FieldReader& value) override;
+  void on_loaded() override { index_some(); }
   bool on_request(const Call& call, const wire::Message& request) override;
   void on_cancel(const Call& call) override;
   void on_closed(const Call& last) override;
   void flush() override;
-  Time deadline() const override { return unswept_.empty() ? kNever : host_.now(); }
+  Time deadline() const override {
+    return unswept_.empty() && unindexed_.empty() ? kNever : host_.now();
+  }
 
   // Some of the share's objects in that run's words, or all of them, are freed.
   void on_freed(OwnerId share, const NumberSet::Run& run);
@@ -64,6 +67,7 @@ class KeysPart final : public Part {
   };
   using Questions = std::map<Question, std::set<CallId>>;
 
+  void index_some();
   auto& by_object() { return records_.get<1>(); }
   bool exists(const Record& record) const;
   const Record* find(const Name& name) const;
@@ -85,6 +89,9 @@ class KeysPart final : public Part {
 
   Host& host_;
   Records records_;
+  // After a start, the other parts serve while these are indexed, and only calls on keys wait.
+  std::deque<Record> unindexed_;
+  std::map<CallId, std::pair<Call, Buffer>> put_off_;
   std::set<ObjectId> changed_rows_;
   // These are not stored.
   std::deque<std::pair<ObjectId, ObjectId>> unswept_;  // From and up to.

@@ -93,6 +93,9 @@ class Etcd final : public Storage {
     if (std::exchange(leader_, *leader) != *leader) {
       changed_at_ = os::now();
       looks_ = 0;
+      // So that a takeover has little left to read. While the leader is silent, nothing delays
+      // that.
+      std::ignore = read_page(kChunksInPage / 4, false);
     }
     const bool is_idle =
         ++looks_ >= kLooksBeforeTakeover && os::now() >= changed_at_ + (kTakeOverAfter * tick_);
@@ -180,26 +183,47 @@ class Etcd final : public Storage {
 
   // A record whose last chunk is missing was never confirmed.
   Result<> read_log(bool leads) {
-    rows_.clear();
-    cursor_.reset();
-    next_chunk_ = log_bytes_ = 0;
-    Buffer record;
-    for (bool has_more = true; has_more;) {
-      const Result<json> page = client_->post("range", {{"key", chunk_key(next_chunk_)},
-                                                        {"range_end", chunk_key(UINT64_MAX)},
-                                                        {"limit", kChunksInPage}});
-      if (!page) return fail(page.error());
-      // The others must see a sign of life, and a successor may have deleted a part of the log.
-      if (Result<> leading = leads ? commit({}) : Result<>(); !leading) return leading;
-      for (const json& each : page->value("kvs", json::array())) {
-        if (Result<> taken = take_chunk(from_base64(each.value("value", "")), record); !taken)
-          return taken;
-      }
-      has_more = page->value("more", false);
+    for (is_behind_ = true; is_behind_;) {
+      if (Result<> read = read_page(kChunksInPage, leads); !read) return read;
     }
+    cursor_.reset();
     log_limit_ = kLeastLog;
     for (const auto& [key, value] : rows_) log_limit_ += 2 * (key.size() + value.size());
     return {};
+  }
+
+  // Each page begins with the last chunk again. If that has gone or differs, as after a restore of
+  // etcd, what was read before is of no use.
+  Result<> read_page(std::size_t limit, bool leads) {
+    const Result<json> page =
+        client_->post("range", {{"key", chunk_key(std::max<std::uint64_t>(next_chunk_, 1) - 1)},
+                                {"range_end", chunk_key(UINT64_MAX)},
+                                {"limit", limit}});
+    if (!page) return fail(page.error());
+    // The others must see a sign of life, and a successor may have deleted a part of the log.
+    if (Result<> leading = leads ? commit({}) : Result<>(); !leading) return leading;
+    const json chunks = page->value("kvs", json::array());
+    is_behind_ = page->value("more", false);
+    const std::size_t known = next_chunk_ > 0 ? 1 : 0;
+    if (known > 0 && (chunks.empty() || chunks[0].value("value", "") != last_chunk_)) {
+      forget_log();
+      return {};
+    }
+    for (std::size_t i = known; i < chunks.size(); ++i) {
+      last_chunk_ = chunks[i].value("value", "");
+      if (Result<> taken = take_chunk(from_base64(last_chunk_), record_); !taken) {
+        forget_log();
+        return taken;
+      }
+    }
+    return {};
+  }
+
+  void forget_log() {
+    rows_.clear();
+    record_ = {};
+    next_chunk_ = log_bytes_ = 0;
+    is_behind_ = true;
   }
 
   Result<> take_chunk(const std::string& value, Buffer& record) {
@@ -224,6 +248,7 @@ class Etcd final : public Storage {
 
   void append(Batch batch) {
     batch.apply_to(rows_);
+    last_chunk_.clear();  // The batch may never be stored.
     if (!cursor_ && log_bytes_ > log_limit_) {
       cursor_ = "";
       first_to_keep_ = next_chunk_;
@@ -288,6 +313,9 @@ class Etcd final : public Storage {
 
   Rows rows_;
   std::uint64_t next_chunk_ = 0;
+  std::string last_chunk_;  // That was read, in base64.
+  Buffer record_;           // Its chunks so far.
+  bool is_behind_ = true;
   std::uint64_t log_bytes_ = 0;
   std::uint64_t log_limit_ = kLeastLog;
   std::optional<RowKey> cursor_;  // During a pass over the live rows.

@@ -140,6 +140,29 @@ TEST_F(AboveEtcd, ASuccessorHasEveryConfirmedBatchAndNoPartOfAnother) {
   EXPECT_LT(most_keys, 800);
 }
 
+TEST_F(AboveEtcd, AStandbyThatFollowsTheLogEndsWithTheSameRows) {
+  Rows confirmed = take_over();
+  std::unique_ptr<Storage> standby = open_etcd({}, client());
+  for (int turn = 0; turn < 12; ++turn) {
+    const auto backup = std::pair(etcd_.keys, confirmed);
+    for (int step = 0; step < 100; ++step) {
+      if (step == 80 && turn % 3 == 2) {
+        std::tie(etcd_.keys, confirmed) = backup;
+        break;
+      }
+      const Batch batch = any_batch();
+      ASSERT_TRUE(leader_->commit(batch));
+      batch.apply_to(confirmed);
+      EXPECT_FALSE(random_.below(1 + (turn * turn)) == 0 && standby->load());
+    }
+    Result<Rows> rows = standby->load();
+    while (!rows && rows.error().code == ErrorCode::kCancelled) rows = standby->load();
+    ASSERT_TRUE(rows && *rows == confirmed) << turn;
+    EXPECT_FALSE(leader_->commit({.rows = {{"never", "stored"}}}));
+    std::swap(leader_, standby);
+  }
+}
+
 TEST_F(AboveEtcd, ADeposedLeaderConfirmsNotEvenARead) {
   take_over();
   take_over();

@@ -159,10 +159,27 @@ TEST_F(CatalogKeys, GoAtOnceThoughTheirRecordsAreSweptInStepsAcrossARestart) {
   EXPECT_EQ(refusal_of(ask(What::kCount, "1", 2)), ErrorCode::kTimeout);
   EXPECT_TRUE(write({"129998"}, 40'000).empty());
   restart();
+  catalog_.run(now_);
   EXPECT_EQ(list(), (Names{"129998", "129999"}));
   while (catalog_.machine().deadline() <= now_) catalog_.run(now_);
   EXPECT_EQ(part().record_count(), 2);
   EXPECT_EQ(key_rows(), 2);
+}
+
+TEST_F(CatalogKeys, HoldUpOnlyTheirOwnCallsWhileTheyAreIndexed) {
+  write_many(30'000);
+  Names more;
+  for (int i = 0; i < 30'000; ++i) more.push_back(std::to_string(200'000 + i));
+  write(more, 30'000);
+  restart();
+  const wire::Tag clash = send_keys({"229999"}, 70'000);
+  const wire::Tag reuse = send_keys({"229998"}, 70'001);
+  EXPECT_FALSE(replies_.contains(clash));
+  free(59'998, 59'999);
+  EXPECT_TRUE(replies_.contains(last_tag_));
+  EXPECT_EQ(take<wire::Clashes>(replies_.at(clash)).at(0).items.at(0).ref, keyed_ref(59'999));
+  EXPECT_TRUE(take<wire::Clashes>(replies_.at(reuse)).at(0).items.empty());
+  EXPECT_EQ(list().size(), 60'000);
 }
 
 TEST_F(CatalogKeys, LeaveNothingAfterTheirJobsEnd) {
