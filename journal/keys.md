@@ -39,6 +39,31 @@ We also expected that a request must not be repeated after its put has given up.
 | A row for each request | A million single puts make a million rows, and a free must search for its row |
 | **A row for each 32 neighbouring numbers of a share** | A free names its rows, and since a dead record is harmless, none needs a tombstone |
 
+## Measurements
+These are single runs on three cores of a machine with a load of about 100, so they show proportions and not limits. The first four are from `plasmid bench keys`, with two nodes, two copies and synced commits.
+
+| A job with a million keys of about 25 bytes | Time | The catalog's longest answer to another call meanwhile |
+|---|--:|--:|
+| One `put_many` | 40 s | 0.98 s |
+| `keys` | 3.9 s | 0.02 s |
+| Its end, until the last row is swept | 13 s | 0.27 s |
+| The catalog's memory | 250 bytes a key | |
+| Without syncs: the put with keys, and without | 34 s, 13 s | |
+| Without syncs: its save to a directory, and its load | 12 s, 38 s | |
+
+The catalog took 11 µs of CPU time for each key, nearly half of it in the tree of names, whose nodes miss the cache. A B-tree was not tried.
+
+### A takeover
+An independent tester (a model) found that with a million keys, a catalog above etcd took 14.9 s to take over, where an empty one took 3.2 s. Calls raised. A standby read the log only once it led, and then built the tree before it served.
+
+| One run each, with a timeout of 10 s | Other calls are answered after | A lookup after |
+|---|--:|--:|
+| Keys are indexed 16,384 in a round after the start, and only their own calls wait | 10.4 s | 12.0 s |
+| **And a standby follows the log** | 3.9 s | 5.5 s |
+| No keys | 2.9 s | |
+
+A standby reads each page from its last chunk on, and starts again if that has changed or gone. Otherwise it would mix two histories after etcd is restored. It follows at up to 8 MiB in a tick, so one that has only just started is still slow.
+
 ## What it costs
 - A put with a key waits for a commit, and raises while the catalog is away.
 - A small put of a key's own bytes sends them twice. A large put asks the catalog once more, and if the object's holder has just died, it waits for that verdict.
@@ -48,4 +73,5 @@ We also expected that a request must not be repeated after its put has given up.
 
 ## Wrong guesses
 - **That the steward's hearing could be left to chance.** A steward that has found an object lost gives that verdict to the next reader at once. Reports take 2 ms, which is longer than a program takes from its put to its get.
+- **That a job which no member has numbered is another cluster's.** The simulator found a node that made a job before it was admitted, and never was. A second `end_job` then raised. The catalog's list of makers now counts too.
 - **That a waiting call could rejoin the list that is being walked.** Two such calls kept each other at its end, and the node spun for ever.
