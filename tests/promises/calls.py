@@ -121,7 +121,7 @@ class Caller:
             result["out"] = [ref if isinstance(ref, str) else None for ref in refs]
             if "job" in options:
                 result["keys"] = [None if isinstance(ref, str) else hash(ref) for ref in refs]
-                result["homes"] = [None if isinstance(r, str) else host_of(r.home) for r in refs]
+            result["homes"] = [None if isinstance(r, str) else host_of(r.home) for r in refs]
         return [(uid, ref) for uid, ref in zip(ids, refs, strict=False) if not isinstance(ref, str)]
 
     def get(self, items, op="get", function=None, **options) -> list:

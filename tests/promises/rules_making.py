@@ -33,12 +33,12 @@ class MakingRules(Verdict):
                 is_silent = h.seems_dead(call, thing.home)
                 cause = (
                     self.own_node_failed(call)
-                    or (is_silent and not call.job)
+                    or (is_silent and not thing.job)
                     or (self.may_open_a_share(call) and self.blames_the_catalog(call))
                     or not self.enough_nodes(call, call.host if is_silent else thing.home)
                 )
                 # A job's put passes over a draining node, even its own.
-                refusing = [thing.home] * (call.op == "scatter" and not call.job)
+                refusing = [thing.home] * (call.op == "scatter" and not thing.job)
                 refusing += [call.host] * (not thing.job)
                 cause = cause or any(h.draining(host, call.start, call.end) for host in refusing)
                 self.caused(
@@ -76,9 +76,12 @@ class MakingRules(Verdict):
         """Only a job's scatter passes a node over, and only one that is in trouble or drains."""
         h, since = self.h, call.start - 2 * self.T
         holds = thing.home == thing.named or (
-            touching(h.trouble(call.host, thing.named), since, call.end)
-            or touching(h.hindrances(thing.named), since, call.end)
-            or h.draining(thing.named, since, call.end)
+            thing.job
+            and (
+                touching(h.trouble(call.host, thing.named), since, call.end)
+                or touching(h.hindrances(thing.named), since, call.end)
+                or h.draining(thing.named, since, call.end)
+            )
         )
         text = f"{thing.id} is on node {thing.home}, though node {thing.named} was named and sound"
         window = (call.start - self.T / 2, call.end)

@@ -376,7 +376,8 @@ class Verdict:
         if thing.job and 0 < orderly == kills.total() + damaged:
             return "though each node that left at its deadline had status 0"
         losses = max(kills.values()) + damaged
-        if self.outlasts_its_storms(thing):
+        is_cut_off = all(h.seems_dead(call, b, a=reader) for b in h.hosts if b != reader)
+        if self.outlasts_its_storms(thing) and not is_cut_off:
             return "though only one rack had failed"
         return (
             f"though only {losses} nodes had failed with no time for a repair between them"
