@@ -23,7 +23,15 @@
 | Truncation | Frames say where they end. A length over 16 KiB fails at once |
 | Changes of secret | A secret that is withdrawn between the Hello and the Proof ends that connection too |
 | Before authentication | Fixed sizes, and only hashes for a stranger |
-| Unauthenticated plaintext | A record is opened in a buffer of the thread's, and copied only after its tag has passed |
+| Unauthenticated plaintext | A record's bytes are reported only after its tag has passed. See below |
+
+The review of the code made a `CipherState` impossible to copy, and has sealing notice a library that does nothing. Three later changes were read too:
+
+| Change | Verdict |
+|---|---|
+| A record is opened straight into its place in the store, which a bad tag wipes | Sound: the tag is computed over a private buffer, and nobody reads that place before it is reported. But it **narrows a promise.** `SECURITY.md` said that no altered byte reaches the store, and now says that none stays there or is shown to a reader |
+| X25519 from lib25519 | Sound. A shared secret of zeros is still refused |
+| SHA-256 in place of BLAKE2b | Sound. The proxy below was run again |
 
 ## What was run
 | Test | Result |

@@ -29,3 +29,7 @@ And a cut between any two nodes gives a dataset's free `3 T`, where only a cut f
 | Counts in full heaps | An expected failure became a wait for a count between the true number and all objects | Stricter than before. A node that called every object short would pass, though another test waits for zero |
 | Simulator: a dataset's free | May give `InvalidArgument`, but only for a name that no put has given | As strict |
 | `MissedFree.RecordsThatFillAHeapFailNoFreeThatAllHearInTime` | Puts the datasets that it frees | As strict |
+| Simulator: a put whose node dies, and three more cases of commits | Half of the seeds now use a made job, where what is left need only be listed and go with the job | **Looser,** with the promise: such a put used to leave nothing. The manual and the changelog say so. The standing job is as strict as before |
+| Simulator: a scatter whose home is cut off or refuses | The object must be at `ref.home`, and a new rule says when that may differ from the node that was named | As strict, for the new behaviour |
+| Simulator: a put on a draining node | A job's need not be refused | Follows promise 8b. A small put had not been simulated before |
+| Simulator: the books of payload in flight | Credit is charged while it may be spent. A copied piece is checked as it is written, and charged until it is delivered | As strict. Promise 4a's one exception is now a block of over a quarter of the budget, and was half |
