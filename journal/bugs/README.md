@@ -5,6 +5,8 @@ with which an independent review first showed the bug. The [known issues](../../
 [the cost of all the fixes together](../runs/cost-of-1.1.md) was measured separately.
 
 ## Still open
+- [A list can call the objects of a failed put lost](jobs-failed-put-is-called-lost.md)
+- [A list of datasets can wait for a member, and then again for the catalog](datasets-ls-waits-twice.md)
 - [A few of the simulator's seeds in 10,000 fail](jobs-rare-seeds-fail.md)
 - [Single puts can take the room that their readers need](store-single-puts-book-nothing.md)
 - [Every reader retains a dataset whose primary no node can take](datasets-every-reader-retains.md)

@@ -9,10 +9,12 @@ Nodes were encrypted, and most had a network namespace each. Compilers shared th
 | Kind | Finding | Outcome |
 |---|---|---|
 | Wrong answer | Once crashed founders came back empty, the nodes' `objects_lost` fell to zero, though 100 objects were still lost. After full heaps, `short_of_copies` stayed above zero for ever | Fixed |
-| Wrong answer | In C++, a put into `Job{}` made an object that ended with its worker. `end_job` of another cluster's job returned | See the changelog |
-| False error | A node that was admitted just before a get's deadline blamed the sound holder, with `ObjectLost` or `OwnerDied` | LATEJOIN |
-| False error | `datasets.ls` blamed sound nodes during a storm of resets | LSRESETS |
-| Late error | `datasets.ls` raised after up to `1.4 T`, since each of its listings has a timeout of its own | LSLATE |
+| Wrong answer | In C++, a put into `Job{}` made an object that ended with its worker. `end_job` of another cluster's job returned | Fixed |
+| False error | After one death, `refs` called the objects of a scatter lost that had timed out while the catalog was away | [Open](../bugs/jobs-failed-put-is-called-lost.md) |
+| False error | A node that was admitted just before a get's deadline blamed the sound holder, with `ObjectLost` or `OwnerDied` | Fixed at the second try |
+| False error | `datasets.ls` blamed sound nodes during a storm of resets | Fixed for free cores. It was seen again only where the resets starved a node |
+| False error | With etcd, a takeover took 3.2 s with no keys, 4.9 s with 200,000 and 14.9 s with a million, so calls raised | A standby now follows the log |
+| Late error | `datasets.ls` raised after up to `1.7 T`, since each of its listings has a timeout of its own | [Open](../bugs/datasets-ls-waits-twice.md), though shorter |
 | Misleading | A shuffle's timeout named the reader's own node, and `timeout=0` never succeeded | Fixed |
 | Misleading | A job's `lost` stays above zero after reruns have mended its shuffle | The manual says so |
 
@@ -25,6 +27,8 @@ Nodes were encrypted, and most had a network namespace each. Compilers shared th
 | Keys | About 60 of bad input, limits and retries; 30,000 waiting lookups, a third of them cancelled; 300 cancelled puts; `refs` equal to `keys` after each |
 | A put of a key's own bytes | 14 times, the old holders or the founder were killed, frozen, restarted or cut off. The new writer was killed as its put returned, and every object could be read |
 | Shuffles | About 50 of bad input; a producer and a partition that exceed a store; 413 equal reruns beside readers; the loss of every node, and of half, before and after the last producer |
+| A million keys on etcd | Written across the loss of the leader's machine, and listed whole |
+| Saves and loads | Odd keys, a half-written shuffle and the death of the loader's node; 40 flipped, cut or missing files, each refused with nothing left; 25 races of two saves into one directory, whose losers' packs stay |
 | Scatters beside a node in trouble | Nine kinds, among them one-way cuts and a frozen catalog. None of the calls for 85,000 objects failed, each list was exactly what had been returned, and every object was in two racks |
 | Forwarded puts into full stores and quotas | What returned had two copies, and nothing else was left. Copies shared a rack only when the others were full |
 | Standing credit | Twelve senders into one budget of 1 MiB and of 4, while the receiver or eight senders froze. The peak was 57% of the budget. Pushes were in order in all 10,186 looks |
@@ -41,7 +45,11 @@ It now has the profiles `etcd`, `etcd_outages`, `defaults`, `keys` and `shuffles
 | 140c7310 | `keys` | 400105, 400106 | 21,005 | 2: one late lookup. See below |
 | 9b29eacc | `shuffles`, `defaults`, `jobs`, `heirs` | 400107 | 210,896 | 0 |
 | 64bd7750 | `defaults`, `outages`, `waves`, `notices` | 400108 | 178,256 | 0 |
-MORERUNS
+| 5b5d7e84 | `defaults`, `keys`, `shuffles` and nine more | 400109 | 494,804 | 16: 13 from the check's wrong homes for detached scatters, two within stalls, and an `ls` that named a member for the catalog |
+| 7a2be957 | `partitions`, `busy`, `bulk`, `defaults`, `keys`, `shuffles` | 400110 | 176,961 | 0 |
+| fee4d4c1 | `keys`, `outages`, `etcd_outages`, `heirs` | 400111 | 166,517 | 2: the failed put that was called lost |
+
+Most runs also had findings that the check marks as noise, since a node or worker had waited for a core for long enough to explain them. Those about losses were traced, and the late or false errors among them were not.
 
 ## Wrong guesses, and the check's own faults
 - That a late lookup was the node's fault. Four calls of one worker ended together, exactly as if they had begun 0.6 s late, and no test on real nodes could repeat it. The likely cause is a busy disk that held up the record's lines. Such waits now count as stalls.
@@ -50,4 +58,4 @@ MORERUNS
 - That the tester's own tests could share the check's cores. Most findings that were marked as noise came from that.
 
 ## Not tried
-Keys and shuffles from C++ or the command; a million keys; more than 60 nodes; the spill disk beside forwarding; a processor without AVX-512; etcd with TLS, a full disk or a restore.
+Keys and shuffles from C++ or the command; saves to S3; more than 13 nodes at once, but for one profile's 20; the spill disk beside forwarding; a processor without AVX-512; etcd with TLS, a full disk or a restore.

@@ -33,3 +33,6 @@ And a cut between any two nodes gives a dataset's free `3 T`, where only a cut f
 | Simulator: a scatter whose home is cut off or refuses | The object must be at `ref.home`, and a new rule says when that may differ from the node that was named | As strict, for the new behaviour |
 | Simulator: a put on a draining node | A job's need not be refused | Follows promise 8b. A small put had not been simulated before |
 | Simulator: the books of payload in flight | Credit is charged while it may be spent. A copied piece is checked as it is written, and charged until it is delivered | As strict. Promise 4a's one exception is now a block of over a quarter of the budget, and was half |
+| The fault test's homes | They come from the refs, and only a job's scatter may move | As strict. An error at the second place is still judged against the node that was named |
+| `test_its_requests_do_not_grow_with_objects` | Allows 2.5 requests for each second that it takes | Slightly looser, and right: the old bound was a hidden limit on time. A request for every 200 objects would still fail it |
+| `test_frees_of_datasets_leave_the_heap_to_other_calls` | Its made-up names now raise | As strict, as long as such frees still reach the catalog |

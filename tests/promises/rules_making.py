@@ -81,6 +81,7 @@ class MakingRules(Verdict):
                 touching(h.trouble(call.host, thing.named), since, call.end)
                 or touching(h.hindrances(thing.named), since, call.end)
                 or h.draining(thing.named, since, call.end)
+                or h.removals(thing.named, since, call.end)
             )
         )
         text = f"{thing.id} is on node {thing.home}, though node {thing.named} was named and sound"
