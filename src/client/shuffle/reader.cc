@@ -129,6 +129,8 @@ class PartitionReader {
 Result<> PartitionReader::find_pieces(Steps& steps) {
   for (Result<Index> index = steps.await_index(partition_);;) {
     if (!index) return fail(index.error());
+    if (index->manifests.size() != shuffle_.producers)
+      return fail(ErrorCode::kInvalidArgument, "its keys are not those of so many producers");
     index_ = std::move(*index);
     Losses losses;
     if (failed_ && index_.manifests[failed_->producer] == failed_->manifest)
