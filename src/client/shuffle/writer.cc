@@ -10,10 +10,6 @@ namespace shuffles {
 namespace {
 
 constexpr int kMostPlacings = 4;
-// Of a large batch, one part in so many goes ahead, so that the link is busy while the rest is
-// hashed.
-constexpr std::uint64_t kLargeBatch = 32 * kMiB;
-constexpr std::uint64_t kBatchOverHead = 16;
 // Tidying up after an earlier attempt is not worth a wait for a dead node.
 constexpr Duration kTimeToTidy = std::chrono::seconds(1);
 
@@ -80,8 +76,11 @@ class Placer {
   std::vector<Address> place(std::span<const Pack* const> packs) {
     const std::vector<Address> nodes = usable_nodes();
     const Set<Address> usable(nodes.begin(), nodes.end());
+    std::uint64_t all = 0;
+    for (const auto& [node, bytes] : placed_) all += bytes;
+    for (const Pack* pack : packs) all += pack->size();
     const std::uint64_t most =
-        std::max(session_.capacity() / 4 / shuffle_.producers, expected_ / nodes.size() * 3 / 2);
+        std::max(session_.capacity() / 4 / shuffle_.producers, all / nodes.size() * 3 / 2);
     std::vector<Address> homes;
     for (const Pack* pack : packs) {
       const Address& best = shuffle_.nodes[pack->group()];
@@ -92,7 +91,6 @@ class Placer {
     return homes;
   }
 
-  void expect(std::uint64_t bytes) { expected_ += bytes; }
   void avoid(const Address& node) { avoided_.insert(node); }
   bool has_nodes_left() const { return !avoided_.contains(usable_nodes().front()); }
 
@@ -119,7 +117,6 @@ class Placer {
   const Session& session_;
   const Shuffle& shuffle_;
   const std::uint32_t producer_;
-  std::uint64_t expected_ = 0;  // All its bytes so far, placed or not.
   std::uint64_t picks_ = 0;
   Map<Address, std::uint64_t> placed_;
   Set<Address> avoided_;
@@ -131,11 +128,15 @@ std::vector<Ref> packs_in(Bytes manifest) {
   return packs;
 }
 
-// The pieces of each group, in packs of at most `largest` bytes or of one piece.
-std::deque<Pack> pack_up(const Shuffle& shuffle, std::span<const HashedPiece> pieces,
-                         std::uint64_t largest) {
+// The pieces of each group, in packs of at most `largest` bytes or of one piece. Each producer
+// begins with another group, so that they do not all send to one node at once.
+std::deque<Pack> pack_up(const Shuffle& shuffle, std::uint32_t producer,
+                         std::span<HashedPiece> pieces, std::uint64_t largest) {
   const std::uint32_t groups = groups_of(shuffle);
   const auto group_at = [&](std::size_t i) { return pieces[i].partition % groups; };
+  std::ranges::stable_sort(pieces, {}, [&](const HashedPiece& piece) {
+    return std::pair((piece.partition + groups - (producer % groups)) % groups, piece.partition);
+  });
   std::deque<Pack> packs;
   for (std::size_t first = 0, end = 0; first < pieces.size(); first = end) {
     for (std::uint64_t bytes = 0; end < pieces.size() && group_at(end) == group_at(first); ++end) {
@@ -181,7 +182,6 @@ class Attempt {
   Result<bool> commit(Steps& steps);
 
  private:
-  Result<> hash_and_save(std::span<HashedPiece> pieces, Steps& steps);
   Result<> save(const std::deque<Pack>& packs, Steps& steps);
   std::vector<Ref> make_manifest() const;
   Result<std::optional<Keyed>> offer(const ObjectId& replaces, Steps& steps);
@@ -201,41 +201,22 @@ class Attempt {
   bool is_over_ = false;
 };
 
-// Each producer begins with another group, so that they do not all send to one node at once.
 Result<> Attempt::write(std::span<const ShufflePiece> pieces, Steps& steps) {
-  std::vector<HashedPiece> sorted;
-  sorted.reserve(pieces.size());
-  std::uint64_t bytes = 0;
+  std::vector<HashedPiece> hashed;
+  hashed.reserve(pieces.size());
   for (const ShufflePiece& piece : pieces) {
     if (auto valid = check_number("partition", piece.partition, shuffle_.partitions); !valid)
       return valid;
-    sorted.push_back({piece, 0});
-    bytes += piece.bytes.size() + sizeof(PieceEntry);
+    const std::uint64_t checksum = checksum_of(piece.bytes);
+    const std::uint64_t number = counts_[piece.partition]++;
+    digest_[0] += hash_numbers(piece.partition, number, checksum);
+    digest_[1] += hash_numbers(piece.partition, number, checksum, piece.bytes.size());
+    hashed.push_back({piece, checksum});
   }
-  const std::uint32_t groups = groups_of(shuffle_);
-  std::ranges::stable_sort(sorted, {}, [&](const HashedPiece& piece) {
-    return std::pair((piece.partition + groups - (producer_ % groups)) % groups, piece.partition);
-  });
-  placer_.expect(bytes);
-  std::size_t head = 0;
-  for (std::uint64_t ahead = 0; bytes >= kLargeBatch && head < sorted.size(); ++head) {
-    if ((ahead += sorted[head].bytes.size()) > bytes / kBatchOverHead) break;
-  }
-  const Result<> saved = hash_and_save(std::span(sorted).first(head), steps).and_then([&] {
-    return hash_and_save(std::span(sorted).subspan(head), steps);
-  });
+  const std::uint64_t largest = std::clamp(capacity_ / 32, 64 * kKiB, 64 * kMiB);
+  const Result<> saved = save(pack_up(shuffle_, producer_, hashed, largest), steps);
   is_over_ = !saved;
   return saved;
-}
-
-Result<> Attempt::hash_and_save(std::span<HashedPiece> pieces, Steps& steps) {
-  for (HashedPiece& piece : pieces) {
-    piece.checksum = checksum_of(piece.bytes);
-    const std::uint64_t number = counts_[piece.partition]++;
-    digest_[0] += hash_numbers(piece.partition, number, piece.checksum);
-    digest_[1] += hash_numbers(piece.partition, number, piece.checksum, piece.bytes.size());
-  }
-  return save(pack_up(shuffle_, pieces, std::clamp(capacity_ / 32, 64 * kKiB, 64 * kMiB)), steps);
 }
 
 // Packs that a full or silent node has not taken go to others.
