@@ -50,3 +50,13 @@ An index with each reader's row would save readers a step, but one worker would 
 
 ## Checks
 A local range is checked by hashing the blocks around it, which is 60 KiB for an entry of 32 bytes. The writer hashes each piece for the digest anyway. So entries and pieces carry checksums of their own, and a reader hashes only its own bytes. After a mismatch it reads again with the store's checks, which drop the damaged copy.
+
+## Against the main job, and against others
+With the defaults on 32 idle cores, `dense` warm took 1.17 to 1.22 s in six runs, which is 1.22 to 1.27 times its wire limit. In one run at 03e69e60, `crumbs` took 3.31 s and 103 CPU seconds as a shuffle, and 13.04 s and 411 as the main job.
+
+`plasmid bench shuffle --size 2GB --blocks 40` ran once, on 32 cores that other work kept at a load of 35 to 45. **So these show only the order:** Plasmid 3.9 s, Dask's P2P 9.4 s, and Ray Data's default hash shuffle 12.5 s.
+The peers' times include their schedulers, and they sent clear text with one copy. Ray's older `HASH_SHUFFLE` was slower than its default on three nodes, and with one CPU for each node it never finished.
+
+## A wrong guess
+On `dense` the last commit comes 0.2 s after the wire limit, and we blamed a link that stands idle while every producer hashes all its pieces. So 03e69e60 saved a sixteenth of a large batch first.
+The median producer ended sooner, at 0.78 to 0.88 s against 0.96 to 1.04, but the last did not: the shuffle took 1.27, 1.18 and 1.18 s, against 1.22, 1.17 and 1.19. It was removed. The tail is the place to look.
