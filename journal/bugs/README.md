@@ -636,6 +636,7 @@ These have no fix, and are in the [failure model](../../docs/guarantees.md#failu
 - [A holder that had once denied a copy was not awaited when the owner named it again](transfer-holder-named-again.md)
 - [A spill disk that hung held up objects that were in memory](transfer-hung-disk-holds-up-memory.md)
 - [A gather through a switch with a small buffer gave OwnerDied for healthy owners](transfer-incast-on-a-shallow-switch.md)
+- [A node that joined just before a verdict blamed a healthy holder](transfer-late-join-blamed-a-holder.md)
 - [A large gather never ended once its holder had been killed](transfer-large-gather-with-a-dead-holder.md)
 - [Each later slice of a gather waited anew for a dead node that a repair had chosen](transfer-late-get-at-one-seed.md)
 - [Small reads from a holder starved a large get from it](transfer-lone-reads-starved-a-get.md)

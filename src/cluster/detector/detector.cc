@@ -160,11 +160,24 @@ bool Detector::is_probing(PeerId link) const {
           std::ranges::any_of(node->owners, [&](const auto& at) { return is_open(*at.second); }));
 }
 
+Ticks Detector::most_silence(const Node& node) const {
+  Ticks most = overdue(node.record);
+  for (const auto& [id, owner] : node.owners) most = std::max(most, overdue(*owner));
+  return most;
+}
+
 Failure Detector::blame(ErrorCode code, PeerId node) const {
   // It can reach no other node, and a ref with its name may be another's.
-  if (!roster_.membership().has_joined())
-    return {ErrorCode::kNodeUnreachable, Cause::kNotJoined, context_.settings.self};
+  const Failure unjoined{ErrorCode::kNodeUnreachable, Cause::kNotJoined, context_.settings.self};
+  if (!roster_.membership().has_joined()) return unjoined;
+  // Nor is a node to blame that could not be dialed for most of its silence.
   const Node* known = find_node(node);
+  const Time joined_at = roster_.membership().joined_at();
+  if (known != nullptr && joined_at > context_.now - (context_.settings.timeout / 2) &&
+      known->answered_at < joined_at && known->absent_since == kNever &&
+      most_silence(*known) > kTicksPerTimeout / 2) {
+    return unjoined;
+  }
   return {code, known == nullptr ? Cause::kSilent : known->trouble, peers_.address(node)};
 }
 

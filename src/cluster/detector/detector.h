@@ -279,6 +279,7 @@ class Detector {
   bool is_newly_connected(const Node& node) const;
   void note_trouble(Node& node, Cause cause);
   void note_answer(Node& node, Time asked) const;
+  Ticks most_silence(const Node& node) const;
   Ticks most_overdue(const Node& node) const;
   void allow_for_distance(Node& node, Ticks way) const;
   bool is_swamped() const;

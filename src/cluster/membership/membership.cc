@@ -80,7 +80,7 @@ void Membership::learn(const wire::Life& life) {
 void Membership::note_joined(bool is_cluster_of_one) {
   if (std::exchange(has_joined_, true)) return;
   is_cluster_of_one_ = is_cluster_of_one;
-  current_at_ = now_;
+  current_at_ = joined_at_ = now_;
   observer_.on_changed();
 }
 

@@ -93,6 +93,7 @@ class Membership {
   // Another node has been given its name. That is final.
   bool is_displaced() const { return is_displaced_; }
   bool has_joined() const { return has_joined_; }
+  Time joined_at() const { return joined_at_; }
   // It has compared its view with those of its subjects, or has tried to.
   bool has_tried_subjects() const {
     return has_joined_ && (is_alone() || observer_.has_tried_all());
@@ -175,6 +176,7 @@ class Membership {
   bool has_joined_ = options_.is_fixed;
   bool is_cluster_of_one_ = options_.is_fixed;
   bool is_displaced_ = false;
+  Time joined_at_ = Time::min();
   Time catalog_away_since_ = kNever;
   bool was_alone_ = true;  // At the last look. It has no ticks then.
   Time current_at_ = Time::min();
