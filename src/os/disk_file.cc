@@ -10,11 +10,25 @@
 #include <climits>
 #include <cstdlib>
 #include <filesystem>
+#include <utility>
 
 #include "base/units.h"
 #include "os/fd.h"
 
 namespace plasmid::os {
+namespace {
+
+// As pwritev, but about a MiB at a time, which the device then writes while the next is copied.
+ssize_t write_some(int file, iovec* parts, int count, off_t offset) {
+  int taken = 0;
+  for (std::size_t left = kMiB; taken < count && left > 0; ++taken)
+    left -= parts[taken].iov_len = std::min(parts[taken].iov_len, left);
+  const ssize_t written = pwritev(file, parts, taken, offset);
+  if (written > 0) sync_file_range(file, offset, written, SYNC_FILE_RANGE_WRITE);
+  return written;
+}
+
+}  // namespace
 
 Fd open_nameless_file(const std::string& directory) {
   std::error_code ignored;  // Opening the file gives the better error.
@@ -85,20 +99,39 @@ bool DiskFile::write_zeros(Extent range) {
 // Only fdatasync reaches the pages of a file in an overlay, the records of the file's new blocks,
 // and the device's own cache. Any of those may be what fails.
 bool DiskFile::write_from(MutableBytes memory, Spans spans) {
-  const bool written = move_all(spans, memory, pwritev) && fdatasync(file_.get()) == 0;
+  const bool written = move_all(spans, memory, write_some) && fdatasync(file_.get()) == 0;
   drop_cached();
   return written;
 }
 
-// The kernel is told of them all first, so that the device has more than one to work on.
-bool DiskFile::read(Spans spans, std::uint64_t series) {
+void DiskFile::announce_read(Spans spans) {
+  const std::lock_guard lock(landing_);
+  announced_.insert(announced_.end(), spans.begin(), spans.end());
+}
+
+void DiskFile::prefetch(Spans spans) {
   for (const auto& [in_file, in_memory] : spans) {
     if (in_memory.length == 0) continue;  // Which would mean the whole file.
     posix_fadvise(file_.get(), static_cast<off_t>(in_file), static_cast<off_t>(in_memory.length),
                   POSIX_FADV_WILLNEED);
   }
+}
+
+// The kernel is told of all the reads that wait, so that the device has many to work on.
+bool DiskFile::read(Spans spans, std::uint64_t series) {
+  constexpr std::uint64_t kMostCached = 8 * kMiB;
+  std::unique_lock lock(landing_);
+  const std::vector<FileSpan> later = std::exchange(announced_, {});
+  lock.unlock();
+  prefetch(spans);
+  prefetch(later);
+  for (const FileSpan& span : later) prefetched_ += span.in_memory.length;
   const bool read = read_staged(spans, series);
-  drop_cached();
+  for (const FileSpan& span : spans) {
+    prefetched_ -= std::min(prefetched_, span.in_memory.length);
+    cached_ += span.in_memory.length;
+  }
+  if (prefetched_ == 0 || cached_ >= kMostCached) drop_cached();
   return read;
 }
 
@@ -139,7 +172,10 @@ void DiskFile::abandon_reads() {
   ++series_;
 }
 
-void DiskFile::drop_cached() { posix_fadvise(file_.get(), 0, 0, POSIX_FADV_DONTNEED); }
+void DiskFile::drop_cached() {
+  posix_fadvise(file_.get(), 0, 0, POSIX_FADV_DONTNEED);
+  cached_ = 0;
+}
 
 // A file system that cannot punch holes keeps the blocks, and later objects use them again.
 void DiskFile::erase(std::vector<Extent> ranges) {

@@ -28,6 +28,7 @@ constexpr std::uint64_t kLeastBatch = 16 * kMiB;
 // A queued object takes a third as much heap again, and the heap may be full.
 constexpr std::size_t kMostQueued = 16'384;
 constexpr Duration kRestAfterFailure = std::chrono::seconds(1);
+constexpr Duration kWriteAheadFor = std::chrono::milliseconds(500);
 constexpr Duration kLookForFreedEvery = std::chrono::milliseconds(20);
 
 std::uint64_t batch_for(const Store& store, std::uint64_t bytes) {
@@ -140,6 +141,20 @@ void SpillFile::on_done(bool succeeded) {
 }
 
 bool Spiller::make_room(std::uint64_t bytes) {
+  writes_ahead_until_ = now_ + kWriteAheadFor;
+  return write(bytes);
+}
+
+// Otherwise the disk would rest while the room that it has made is filled, and the writers while it
+// makes more. Only a large store with a roomy file can spare that.
+void Spiller::write_ahead() {
+  if (now_ >= writes_ahead_until_ || failed_ || store_.capacity() < 8 * kLeastBatch) return;
+  const std::uint64_t wanted = std::min(store_.capacity() / 8, 4 * kLeastBatch);
+  if (store_.obtainable() + queued_ >= wanted || file_.room() < 2 * store_.capacity()) return;
+  if (queued_ < kBytesInJob && spillable() >= kLeastBatch) write(kLeastBatch);
+}
+
+bool Spiller::write(std::uint64_t bytes) {
   if (now_ < rested_at_ || file_.is_stuck()) return false;
   if (bytes > spillable()) {
     if (failed_ && entries_.empty()) try_disk_again(bytes - spillable());
@@ -171,12 +186,13 @@ void Spiller::end_write(const Copy& copy) {
 void Spiller::flush() {
   if (file_.is_stuck() && now_ >= look_for_freed_at_) abandon_if_any_is_freed();
   release(store_.take_freed_spill_ranges());
+  write_ahead();
   const std::uint64_t staying =
       store_.idle_bytes() - std::min(store_.idle_bytes(), store_.staged_bytes());
   const std::uint64_t left = store_.capacity() - staying;
   if (largest() <= left || !entries_.empty() || failed_ || now_ < clear_headroom_at_) return;
   if (file_.room() < 2 * store_.capacity()) return;  // Near its limit, later puts need the file.
-  if (!make_room(largest() - left)) clear_headroom_at_ = now_ + kRestAfterFailure;
+  if (!write(largest() - left)) clear_headroom_at_ = now_ + kRestAfterFailure;
 }
 
 // A hung write must not keep a freed object's room. It only reads that memory, and what it writes

@@ -168,6 +168,8 @@ class Spiller {
 
   std::uint64_t largest_unspilled() const;
   void abandon_if_any_is_freed();
+  bool write(std::uint64_t bytes);
+  void write_ahead();
   void try_disk_again(std::uint64_t lacking);
   void release(std::vector<Extent> ranges);
   void queue_some();
@@ -190,6 +192,7 @@ class Spiller {
       0;                 // Grows when a write is abandoned, whose end must then count for none.
   bool failed_ = false;  // Whether the last write failed. A trial counts only as a whole.
   Time rested_at_ = Time::min();
+  Time writes_ahead_until_ = Time::min();
   Time clear_headroom_at_ = Time::min();
   Time look_for_freed_at_ = Time::min();
 };
