@@ -36,15 +36,39 @@ A name that the view has never had is not passed over: it is more likely a mista
 The floor is 0.8 s, and half of that if the peer's kernel is silent too. A lower floor would move arguments off nodes that are only waiting for a core.
 The patience follows the *second* longest recent pong, so that one slow link does not make a node patient with all. It also follows the node's own late timers.
 
+### A slow link
+At a hundredth of 100 Mbit/s, pings waited in the link's queue for longer than a patience, and the node was simply silent. At a hundredth of 1 Gbit/s it answered often enough to be kept.
+
+| Sign that a home is stalled | Why not |
+|---|---|
+| It stores far less in a second than other homes | So does a home that many producers have chosen |
+| Its pongs are far slower than an idle peer's | In a cluster whose links are all slow, that holds for every home |
+| It says so in the view | A node cannot tell its own slow link from slow senders, and the news takes a second |
+| **Its pongs are slow while this node's link, which has lately carried eight times as much, stands idle** | Chosen. It passes a home over only when waiting for it costs something. It misses a slow link that drops packets instead of queueing them |
+
+A read needs no such care, since its second holder is as good as the home. It turns, with no search, once a holder's oldest piece has taken eight times the usual latency.
+
+| 20 nodes at 1 Gbit/s, and one at 10 Mbit/s | Added to the wait (`--scale 0.3 --rate 1Gbit`), s | Slowest of eight gathers, s; calm 0.12 to 0.24 |
+|---|--:|--:|
+| Only silent nodes are passed over | 7.3 | not measured |
+| Stalled homes too, and reads turn unless they have had a search | 1.8, 2.6 | 2.63, 0.78, 0.66 |
+| Reads turn in a search too | not measured | 0.21, 0.54 |
+
+The slowest of 19 puts of 10 MB took 0.53 to 1.08 s beside the slow link, and 0.35 to 0.53 s without it. A home must once wait four times a usual batch before it asks another partner.
+
 ### When repairs begin
 At *down*, a suspect has had 10 ticks to refute. Now an owner probes a suspect that has one of its replicated objects, and takes it for dead if that probe is unanswered for a tick.
 That is the state that a refused dial already gave, in which calls still wait for their verdicts. A suspicion counts for nothing while either node is overloaded.
+
+With 20 nodes and one frozen, the first repair's bytes came after 2.9, 2.5 and 2.5 s, against 7.0, 7.4 and 6.6 s.
+A node that can send but hears nothing may void a suspicion by chance, when it next tells of its room. Its copies are then replaced later.
 
 A share whose founder went with the rack still waits until that node is down. Its heir repairs nothing until its census is complete, and the census waits for the silent members.
 
 ### Holders that have left
 The fetch granted to a home that the view had as gone, and would not turn while that grant was "on its way". Now it grants nothing there, and asks the steward at once.
 The address is still asked before any verdict, and after 150 ms in any case, since its next life may have the copy.
+The slowest of about 150 such gets fell from 262 to 30 ms on a busy machine. A fetch also takes the steward's word for a holder without asking that one first, so it needs two round trips.
 
 ## What each step gained
 | Added to the calm wait, s (failed calls) | A rack falls silent | A tenth get notice |
@@ -52,10 +76,13 @@ The address is still asked before any verdict, and after 150 ms in any case, sin
 | Before | 14.1 to 19.9 (36 to 63) | 1.5 to 2.2 (47 to 64) |
 | Late homes, partners and bookings are passed over, and repairs begin at suspect | 9.1 (5) | 0.6 (0) |
 | A call also begins again if a home falls silent before its second copies are made | 0.6, 1.1 (0) | |
+| Homes forward the second copies | 0.8 (0) | 0.2 (0) |
+| The same with `--leader` | 0.2 (0) | 0.6 (0) |
 
 No argument landed elsewhere than on a surviving node that its scatter had named.
 
 ## Wrong guesses
 - **That the view's suspicion was enough to repair.** Among three nodes one observer can hold three rings, so a cut between two others made a node suspect for 5 ms. An owner then left it out of `locations` (seed 987). Hence the owner's own probe.
 - **That a late partner is like one that refuses.** After four refusals the owner lets copies share a rack. A rack that is cut off for a second would then have kept both copies of its puts.
+- **That a read which has had a search is safe from a slow holder.** A stall began the search, one piece then landed, and the fetch took that holder for healthy again.
 - **That passing over the first offer would do.** The homes that went just after they had stored an object still held up its second copy for a timeout.

@@ -438,7 +438,7 @@ class Store:
     ) -> list[Ref]:
         """Places buffers[i] on nodes[i], and returns their refs once all are saved there.
 
-        In a job, a node that is silent or draining is passed over, and `ref.home` tells.
+        In a job, a silent, stalled or draining node is passed over, and `ref.home` tells.
         The whole may be larger than this node's store. If some fail, the error's
         `results` has a ref or an error for each buffer.
         """

@@ -55,7 +55,7 @@ std::optional<Partners::Choice> Partners::choose(std::span<const Choice> asked,
     const wire::RosterEntry& member = ring.members()[place];
     if (member.health != wire::Health::kUp || member.is_unheard != 0) return false;
     const PeerId node = cluster_.peers.id_of(member.address);
-    if (cluster_.tools.transfer.lateness().is_silent(node)) return false;
+    if (cluster_.tools.transfer.lateness().is_late(node)) return false;
     const Partner& partner = partners_[node];
     const bool is_crowded = partner.crowded_until > now;
     const auto was_asked = [&](const Choice& earlier) {

@@ -367,10 +367,12 @@ bool Transfer::flush() {
     swarms_.on_stalled(peer);
     fetcher_.on_slow(peer);
   }
+  for (const PeerId peer : receiver_.take_lagging()) fetcher_.on_lagging(peer);
   fetcher_.flush();
   swarms_.flush();
   handovers_.flush();
-  for (const PeerId peer : lateness_.look()) pushes_.on_late(peer);
+  const std::uint64_t moved_bytes = sender_.sent_bytes() + receiver_.received_bytes();
+  for (const PeerId peer : lateness_.look(moved_bytes)) pushes_.on_late(peer);
   pushes_.flush();
   questions_.flush();
   receiver_.flush();

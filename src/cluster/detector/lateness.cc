@@ -13,6 +13,14 @@ constexpr Duration kLeastPatience = std::chrono::milliseconds(800);
 constexpr int kLooksInPatience = 8;
 constexpr int kTimesUsual = 4;
 constexpr std::size_t kMostPingsInLook = 64;
+constexpr int kSlowPongsToStall = 3;
+constexpr Duration kStallLasts = std::chrono::seconds(10);
+constexpr double kIdleShareOfPeak = 0.125;
+constexpr double kPeakAfterLook = 0.97;
+
+Duration slow_pong(Duration usual) {
+  return std::max(kLeastPatience / kLooksInPatience, kTimesUsual * usual);
+}
 
 }  // namespace
 
@@ -37,15 +45,20 @@ bool Lateness::is_silent(PeerId peer) const {
 }
 
 bool Lateness::is_late(PeerId peer) const {
+  const auto stall = stalled_until_.find(peer);
+  if (stall != stalled_until_.end() && stall->second > context_.now) return true;
   const membership::Member* known = peer == kSelf ? nullptr : member(peer);
   return (known != nullptr && known->state() == membership::State::kDraining) || is_silent(peer);
 }
 
 // One peer's delay may be its own fault, so the second longest counts.
+Duration Lateness::usual_delay() const {
+  return std::max(remaining(own_delay_), std::min(remaining(longest_[0]), remaining(longest_[1])));
+}
+
 Duration Lateness::patience() const {
-  const Duration usual =
-      std::max(remaining(own_delay_), std::min(remaining(longest_[0]), remaining(longest_[1])));
-  return std::min(std::max(kLeastPatience, kTimesUsual * usual), context_.settings.timeout / 2);
+  return std::min(std::max(kLeastPatience, kTimesUsual * usual_delay()),
+                  context_.settings.timeout / 2);
 }
 
 Duration Lateness::look_every() const { return patience() / kLooksInPatience; }
@@ -70,6 +83,26 @@ void Lateness::note_delay(PeerId peer, Duration length) {
 void Lateness::on_pong(PeerId peer, Time asked) {
   const Duration took = context_.now - asked;
   if (peer != kSelf && took < context_.settings.timeout / 2) note_delay(peer, took);
+  const auto found = awaited_.find(peer);
+  if (found == awaited_.end() || asked < found->second.timed_at) return;
+  Awaited& awaited = found->second;
+  awaited.timed_at = kNever;
+  awaited.slow_pongs = took >= slow_pong(usual_delay()) ? awaited.slow_pongs + 1 : 0;
+  if (awaited.slow_pongs >= kSlowPongsToStall && is_idle_)
+    stalled_until_[peer] = context_.now + kStallLasts;
+}
+
+void Lateness::note_traffic(std::uint64_t moved_bytes) {
+  const std::uint64_t bytes = moved_bytes - std::exchange(moved_bytes_, moved_bytes);
+  const Duration since = context_.now - std::exchange(looked_at_, context_.now);
+  const double rate = static_cast<double>(bytes) / Seconds(since).count();
+  peak_rate_ = std::max(rate, peak_rate_ * kPeakAfterLook);
+  is_idle_ = rate < peak_rate_ * kIdleShareOfPeak;
+}
+
+// A peer that delivers may yet be stalled.
+bool Lateness::needs_timing(const Awaited& awaited) const {
+  return awaited.looks > 1 && awaited.timed_at == kNever && (is_idle_ || awaited.slow_pongs > 0);
 }
 
 // The view has taken over, or the member is back.
@@ -81,9 +114,12 @@ void Lateness::on_view_changed(PeerId peer) {
     found->second = {.watches = found->second.watches, .since = context_.now};
 }
 
-std::vector<PeerId> Lateness::look() {
+std::vector<PeerId> Lateness::look(std::uint64_t moved_bytes) {
   if (context_.now < next_look_) return {};
   note_delay(kSelf, std::min(context_.now - next_look_, patience()));
+  note_traffic(moved_bytes);
+  boost::unordered::erase_if(stalled_until_,
+                             [this](const auto& stall) { return stall.second <= context_.now; });
   const Time forgotten = context_.now - context_.settings.timeout;
   std::erase_if(awaited_, [&](const auto& entry) {
     const Awaited& awaited = entry.second;
@@ -105,10 +141,20 @@ std::vector<PeerId> Lateness::look() {
 // A ping is repeated once in each patience, since it may have been lost with its connection.
 void Lateness::review(PeerId peer, Awaited& awaited, Duration lived, std::size_t& pings_left) {
   const Time answered_at = detector_.answered_at(peer);
-  if (answered_at > awaited.since) awaited = {.watches = awaited.watches, .since = answered_at};
+  // It answers, but not the ping, which is in a long queue or was lost with its connection.
+  const bool is_queued =
+      answered_at > awaited.since && awaited.timed_at <= context_.now - slow_pong(usual_delay());
+  if (answered_at > awaited.since) {
+    awaited.since = answered_at;
+    awaited.is_pinged = awaited.is_silent = false;
+    awaited.unanswered_for = {};
+  }
+  ++awaited.looks;
+  if (is_queued && ++awaited.slow_pongs >= kSlowPongsToStall && is_idle_)
+    stalled_until_[peer] = context_.now + kStallLasts;
   if (peer == kSelf || detector_.presumes_alive(peer) || detector_.is_absent(peer)) return;
   const Duration limit = patience();
-  bool must_ping = !awaited.is_pinged && awaited.since <= context_.now - lived;
+  bool must_ping = is_queued || (!awaited.is_pinged && awaited.since <= context_.now - lived);
   if (awaited.is_pinged) {
     must_ping = (awaited.unanswered_for + lived) / limit > awaited.unanswered_for / limit;
     awaited.unanswered_for += lived;
@@ -117,8 +163,9 @@ void Lateness::review(PeerId peer, Awaited& awaited, Duration lived, std::size_t
                         (awaited.unanswered_for >= limit && !is_excused) ||
                         (awaited.unanswered_for >= limit / 2 && detector_.has_bad_path(peer));
   }
-  if (!must_ping || pings_left == 0) return;
+  if ((!must_ping && !needs_timing(awaited)) || pings_left == 0) return;
   --pings_left;
+  awaited.timed_at = std::min(awaited.timed_at, context_.now);
   if (!std::exchange(awaited.is_pinged, true)) awaited.since = context_.now;
   peers_.send(peer, wire::NodePing{context_.now.time_since_epoch().count()});
 }

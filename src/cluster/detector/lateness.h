@@ -3,7 +3,8 @@
 //
 // A peer is *silent* once a ping has gone unanswered for several times as long as other peers'
 // answers have lately taken. So a cluster that is merely busy grows more patient, and overload does
-// not feed itself.
+// not feed itself. A peer is *stalled* if its pongs keep coming slowly while this node's own link,
+// which has lately carried far more, stands idle.
 #pragma once
 
 #include <array>
@@ -34,7 +35,7 @@ class Lateness {
 
   // By its pings, or by the view.
   bool is_silent(PeerId peer) const;
-  // It is silent or draining.
+  // It is silent, stalled or draining.
   bool is_late(PeerId peer) const;
   // Whether it is a member, or has been. Any other name is more likely a mistake than a failure.
   bool is_known(PeerId peer) const { return member(peer) != nullptr; }
@@ -42,8 +43,9 @@ class Lateness {
 
   void on_pong(PeerId peer, Time asked);
   void on_view_changed(PeerId peer);
-  // Returns the watched peers that are late, if it is time to look.
-  std::vector<PeerId> look();
+  // Returns the watched peers that are late, if it is time to look. `moved_bytes` is all the
+  // payload that this node has sent and received so far.
+  std::vector<PeerId> look(std::uint64_t moved_bytes);
   Time deadline() const { return next_look_; }
 
  private:
@@ -53,6 +55,9 @@ class Lateness {
     bool is_pinged = false;
     Duration unanswered_for{};  // Only the time that this node has lived through.
     bool is_silent = false;
+    int looks = 0;
+    int slow_pongs = 0;      // In a row.
+    Time timed_at = kNever;  // When the open ping left, whatever else it has answered since.
   };
 
   // A recent delay: of one peer's answer, or of this node's own timer.
@@ -68,6 +73,9 @@ class Lateness {
   Duration look_every() const;
   void note_delay(PeerId peer, Duration length);
   Duration remaining(const Delay& delay) const;
+  Duration usual_delay() const;
+  void note_traffic(std::uint64_t moved_bytes);
+  bool needs_timing(const Awaited& awaited) const;
   void review(PeerId peer, Awaited& awaited, Duration lived, std::size_t& pings_left);
 
   const Context& context_;
@@ -79,7 +87,12 @@ class Lateness {
   Duration period_{};  // Before that look.
   PeerId resume_from_ = kSelf;
   Delay own_delay_;
-  std::array<Delay, 2> longest_;  // Of two different peers.
+  std::array<Delay, 2> longest_;   // Of two different peers.
+  std::uint64_t moved_bytes_ = 0;  // By the last look.
+  Time looked_at_;
+  double peak_rate_ = 0;  // It fades with each look.
+  bool is_idle_ = false;  // Since the look before.
+  Map<PeerId, Time> stalled_until_;
 };
 
 }  // namespace plasmid

@@ -14,6 +14,8 @@ constexpr int kLatencySamples = 10;  // Of the moving averages.
 // Shorter hiccups are common on a busy machine, and over before another peer could help.
 constexpr Duration kShortestStall = milliseconds(150);
 constexpr int kRoundTripsToStall = 3;
+constexpr Duration kShortestLag = milliseconds(40);
+constexpr int kRoundTripsToLag = 8;
 // With more fast peers than this, a node has connections enough to fill its link.
 constexpr std::size_t kMostStripedPeers = 16;
 // Slower pieces that land together leave gaps, in which their sender takes this node for stalled
@@ -144,6 +146,8 @@ void Receiver::land(PeerId link, const wire::Piece& piece, std::uint64_t checksu
 void Receiver::note_latency(Queue& queue, Duration latency) {
   queue.latency += (latency - queue.latency) / (queue.latency == Duration{} ? 1 : kLatencySamples);
   mean_latency_ += (latency - mean_latency_) / kLatencySamples;
+  const Duration usual = usual_latency_ == Duration{} ? latency : usual_latency_;
+  usual_latency_ = usual + (std::min(latency, 2 * usual) - usual) / (4 * kLatencySamples);
   Duration& longest = queue.inlet->longest_latency;
   longest = std::max(latency, longest - longest / kLatencySamples);
 }
@@ -211,10 +215,14 @@ void Receiver::review_stripes() {
 std::vector<PeerId> Receiver::find_stalled() {
   std::vector<PeerId> stalled;
   if (context_.now < next_look_) return stalled;
-  next_look_ = owing_.empty() ? kNever : context_.now + kShortestStall / 3;
+  next_look_ = owing_.empty() ? kNever : context_.now + kShortestLag / 2;
+  const Time lags_since = context_.now - std::max(kShortestLag, kRoundTripsToLag * usual_latency_);
   for (Inlet& inlet : owing_) {
     inlet.is_stalled = context_.now - inlet.last_progress >= time_to_stall(inlet);
     if (inlet.is_stalled) stalled.push_back(inlet.peer);
+    const Time granted_at = inlet.granted.oldest().charge.since();
+    if (granted_at <= lags_since && (inlet.last_progress > granted_at || inlet.is_stalled))
+      lagging_.push_back(inlet.peer);
   }
   return stalled;
 }
@@ -320,7 +328,7 @@ Pool<Granted>::Pointer Receiver::open_grant(Queue& queue, Want* want, const Rang
     inlet.in_flight.emplace(peers_, detector_, inlet.peer);
     inlet.last_progress = context_.now;
     owing_.push_back(inlet);
-    next_look_ = std::min(next_look_, context_.now + kShortestStall);
+    next_look_ = std::min(next_look_, context_.now + kShortestLag);
   }
   inlet.has_delivered = false;
   auto granted = pool_.make(want, static_cast<Lane>(lane), range, windows_[lane], surcharge);

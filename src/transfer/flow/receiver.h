@@ -42,6 +42,8 @@ class Receiver {
   bool is_stalled(PeerId peer) const;
   // All stalled peers, or none if the last look was too recent.
   std::vector<PeerId> find_stalled();
+  // The peers that this look found to deliver, but many times more slowly than is usual.
+  std::vector<PeerId> take_lagging() { return std::exchange(lagging_, {}); }
 
   // What the present connection to a peer has done for this node's fetches.
   struct Yield {
@@ -137,9 +139,11 @@ class Receiver {
   List<Inlet> to_acknowledge_;
   List<Inlet, Owing> owing_;
   List<Inlet, Striped> striped_;
-  Time next_review_;         // Of stripes.
-  Time next_look_ = kNever;  // For stalls.
-  Duration mean_latency_{};  // Of all peers.
+  Time next_review_;          // Of stripes.
+  Time next_look_ = kNever;   // For stalls.
+  Duration mean_latency_{};   // Of all peers.
+  Duration usual_latency_{};  // The same, but one slow peer hardly moves it.
+  std::vector<PeerId> lagging_;
   std::uint64_t received_bytes_ = 0;
 };
 

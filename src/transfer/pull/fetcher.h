@@ -111,6 +111,8 @@ class Fetcher {
   void on_referral(PeerId peer, const wire::Referral& referral);
   // The peer has stalled, or is suspect.
   void on_slow(PeerId peer);
+  // It delivers, but far more slowly than others.
+  void on_lagging(PeerId peer);
   void on_reset(PeerId peer);
 
   void tick();
@@ -273,6 +275,7 @@ class Fetcher {
   List<Fetch, Deserted> deserted_;        // A waiter has left each of these.
   StableMap<PeerId, Holder> holders_;
   List<Holder> troubled_;
+  Map<PeerId, Time> lagging_until_;
   Time round_;  // When the latest step of recovery was taken, and how many were taken then.
   std::size_t steps_ = 0;
   boost::intrusive::multiset<Recovery, boost::intrusive::constant_time_size<false>> reviews_;

@@ -79,6 +79,42 @@ void Fetcher::on_slow(PeerId peer) {
   recover_some();
 }
 
+// Its objects come from their other holders for a while, with no search. Only a few peers are
+// avoided at a time: if more lag, the cause is load, and to ask twice would add to it.
+void Fetcher::on_lagging(PeerId peer) {
+  constexpr std::size_t kMembersForEach = 16;
+  Holder* holder = find_stable(holders_, peer);
+  if (holder == nullptr || detector_.presumes_alive(peer)) return;
+  boost::unordered::erase_if(lagging_until_,
+                             [this](const auto& lag) { return lag.second <= context_.now; });
+  const std::size_t most = 1 + (searches_.roster.nodes().size() / kMembersForEach);
+  if (lagging_until_.size() >= most && !lagging_until_.contains(peer)) return;
+  std::vector<ObjectId> movable;
+  const auto consider = [&](const Ref& ref) {
+    if (ref.has_second() && ref.size < Swarm::kLeastForOwnSwarm) movable.push_back(ref.id);
+  };
+  for (const Fetch& fetch : holder->polled) {
+    if (fetch.download && fetch.pusher == kSelf) consider(fetch.ref);
+  }
+  for (const Run& run : holder->runs) {
+    if (!run.has_seconds || is_offered(run.lane()) || movable.size() >= wire::kMostItems) continue;
+    for (const Parcel* parcel : run.parcels()) consider(parcel->ref());
+  }
+  const List<Search::Candidate>* claims = find_stable(searches_.claimants, peer);
+  if (!movable.empty() || (claims != nullptr && !claims->empty()))
+    lagging_until_[peer] = context_.now + context_.length_of(kBriefly);
+  for (const ObjectId& id : movable) {
+    Fetch* fetch = find_or_split(id);
+    if (fetch == nullptr || fetch->search() != nullptr) continue;
+    if (fetch->recovery && (fetch->recovery->denials > 0 || fetch->recovery->referrer)) continue;
+    const PeerId home = peers_.id_of(fetch->ref.home);
+    const PeerId other = home == peer ? second_holder_of(fetch->ref) : home;
+    if (!is_well(other) || fetch->download->is_complete()) continue;
+    fetch->download->go_alone();
+    rely_on(*fetch, other);
+  }
+}
+
 // The peer may have restarted, so it is no holder until it says again that it has a copy. Only the
 // searches that it has said so to are concerned: a dead node refuses a dial at every tick.
 void Fetcher::on_reset(PeerId peer) {
@@ -201,7 +237,13 @@ void Fetcher::on_found(const wire::In<wire::Found>& found) {
   for (const std::uint64_t number : found.items) {
     questions_.tell({found.route.owner, number}, holder);
     Fetch* fetch = find({found.route.owner, number});
-    if (fetch != nullptr && fetch->search() != nullptr) ask(*fetch, holder, found.is_unsure != 0);
+    if (fetch == nullptr || fetch->search() == nullptr) continue;
+    // The steward's word takes the place of a ref's that is out of date, and saves a round trip.
+    const bool is_believed = fetch->recovery->spares_leavers_until != Time::min() &&
+                             found.is_unsure == 0 && !fetch->search()->has_candidate(holder) &&
+                             is_healthy(holder);
+    ask(*fetch, holder, found.is_unsure != 0);
+    if (is_believed) fetch->search()->on_claim(holder, Time::min());
   }
 }
 
@@ -260,6 +302,13 @@ void Fetcher::review(Fetch& fetch) {
 // sender has stalled. Each stall takes longer to declare than the last, so the fetch cannot
 // alternate between holders for ever.
 bool Fetcher::settle_on_holder(Fetch& fetch) {
+  const bool lags = fetch.holder && fetch.ref.has_second() &&
+                    lagging_until_.contains(fetch.holder->node()) &&
+                    lagging_until_.at(fetch.holder->node()) > context_.now;
+  const auto other = !lags
+                         ? std::nullopt
+                         : fetch.search()->claimant([this](PeerId peer) { return is_well(peer); });
+  if (other && is_well(*other) && fetch.recovery->delayed.empty()) lose_holder(fetch);
   if (fetch.holder && is_healthy_for(fetch, fetch.holder->node())) return true;
   Search& search = *fetch.search();
   if (const Swarm* swarm = fetch.swarm()) {
@@ -270,8 +319,10 @@ bool Fetcher::settle_on_holder(Fetch& fetch) {
   const auto is_delayed = [&](PeerId peer) {
     return std::ranges::count(fetch.recovery->delayed, peer) > 0;
   };
-  const auto claimant = search.claimant(
-      [&](PeerId peer) { return is_healthy_for(fetch, peer) && !is_delayed(peer); });
+  const auto claimant = search.claimant([&](PeerId peer) {
+    return is_healthy_for(fetch, peer) && !is_delayed(peer) &&
+           (fetch.holder || !lags || peer == other);
+  });
   if (!claimant || is_delayed(*claimant)) return false;
   if (fetch.holder) {
     const bool is_coming = fetch.download && fetch.download->is_in_flight() &&

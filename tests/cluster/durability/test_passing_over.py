@@ -139,3 +139,17 @@ def test_second_copies_leave_half_of_a_small_store_beside_large_ones(start_clust
         store.put(bytes(MIB), job=job)
     assert primary_bytes(small) <= 8 * MIB
     small.put_many([bytes(MIB)] * 6, job=job)
+
+
+def test_a_gather_takes_a_slow_homes_objects_from_their_second_holders(start_testbed):
+    testbed = start_testbed(4, timeout=NO_VERDICT, store="256MiB")
+    store, reader = testbed.connect(0), testbed.connect(3)
+    job = store.job("j")
+    names = [node.name for node in testbed.nodes[:3]]
+    buffers, refs = scatter_evenly(store, names, job, each=600)
+    slow = testbed.connect(2)
+    sent = slow.stats()["sent_bytes"]
+    testbed.slow_down(2)
+    assert reader.get_many(refs) == buffers
+    at_home = sum(ref.size for ref in refs if ref.home == slow.node)
+    assert slow.stats()["sent_bytes"] - sent < 0.9 * at_home

@@ -54,7 +54,7 @@ def test_a_home_that_is_cut_off_during_a_scatter_keeps_its_copy(seed):
 
 
 @pytest.mark.parametrize("seed", ["18000000009", "18000000158"])
-def test_a_scatter_does_not_pass_over_a_home_that_is_cut_off(seed):
+def test_a_scatters_ref_names_no_home_that_was_cut_off_before_it_had_the_object(seed):
     subprocess.run([ROOT / "build/release/simulate", "--seed", seed], check=True)
 
 

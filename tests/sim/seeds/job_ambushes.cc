@@ -87,6 +87,32 @@ class JobAmbushes : Script {
     run_.advance(2 * timeout_);
   }
 
+  // The call names a node that has just failed, which is also the partner of others.
+  void scatter_meets_a_silent_node() {
+    const std::vector<NodeId> nodes = ranking();
+    put(2, nodes);
+    fail(nodes[1], 3 * timeout_);
+    std::vector<Client::NewObject> wanted;
+    for (const NodeId home : nodes) wanted.push_back({dice_.spread(1, 16 * kKiB), home});
+    const auto saved = std::make_shared<std::size_t>();
+    worker_on(founder_).save(wanted, {.copies = 2, .job = job_}, [saved](Object&) { ++*saved; });
+    if (run_.advance_until([&] { return *saved == wanted.size(); }, timeout_ * 4 / 5)) return;
+    run_.violate("job case", "a scatter waits for a verdict on n{}", nodes[1]);
+  }
+
+  // No member is down within 12 ticks. One that only hears nothing may void a suspicion by chance.
+  void holder_is_replaced_while_it_is_suspect() {
+    const NodeId home = ranking()[1];
+    const Objects objects = put(2, {home});
+    run_.advance(dice_.up_to(timeout_));
+    faults_.pause(home, 3 * timeout_);
+    const auto stays = [&](const Presence& at) { return at.node != home && at.is_kept(); };
+    if (objects.empty() ||
+        run_.advance_until([&] { return objects[0]->count_holders(stays) == 2; }, 11 * tick_))
+      return;
+    run_.violate("job case", "a repair waits until n{} is down", home);
+  }
+
  private:
   Shares& shares_on(NodeId node) { return machines_[node]->core().transfer().roster().shares(); }
 
@@ -128,7 +154,9 @@ void lay_job_ambush(const Stage& stage) {
   JobAmbushes ambushes(stage);
   const auto ambush = stage.world.run.dice.among(
       {&JobAmbushes::only_the_recorders_leave, &JobAmbushes::heir_misses_a_holder,
-       &JobAmbushes::heir_is_ahead_of_a_holder, &JobAmbushes::steward_sleeps_through_a_restart});
+       &JobAmbushes::heir_is_ahead_of_a_holder, &JobAmbushes::steward_sleeps_through_a_restart,
+       &JobAmbushes::scatter_meets_a_silent_node,
+       &JobAmbushes::holder_is_replaced_while_it_is_suspect});
   (ambushes.*ambush)();
 }
 
