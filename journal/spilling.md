@@ -35,6 +35,19 @@ They also cost instructions, which we counted with callgrind because timing show
 | With all of this | 9,646 | 8,260 | 7,045 |
 | With `Layout` inline for small objects, and the allocator reusing its tree nodes | 8,027 | 7,950 | 6,668 |
 
+## Keeping the disk busy
+An independent tester (a model) found that writes got 0.3 to 0.75 of the disk's rate, and reads 0.4. Two nodes of 256 MiB then took four times their size in objects of 1 to 200 KB, and read them back at random.
+These are three interleaved runs on a busy machine, whose disk itself wrote between 290 and 1,060 MB/s.
+
+| MB/s | Writes | Reads |
+|---|--:|--:|
+| Before | 416, 415, 373 | 266, 280, 254 |
+| A store of 128 MiB or more writes ahead for half a second after it has lacked room, and each MiB goes to the device while the next is copied | 483, 576, 509 | |
+| The disk's thread also prefetches all the reads that wait (the commit "Keep the spill disk busy") | | 271, 248, 276 |
+
+The first two changes were measured only together. The prefetch gained nothing and was removed: a node's own readers share one job at a time, so few reads wait. Reads from several peers were too noisy to judge.
+Another job's gets of objects in memory had a p99 of 11 to 18 ms throughout, so the waits of seconds that the tester saw were not reproduced.
+
 ## Wrong guesses
 None of the five choices was reversed, but two needed more care than we gave them at first.
 - With the disk full, and the store full of unspilled primaries, nothing could be read back. Puts now leave room for the largest spilled object.

@@ -10,7 +10,6 @@
 #include <climits>
 #include <cstdlib>
 #include <filesystem>
-#include <utility>
 
 #include "base/units.h"
 #include "os/fd.h"
@@ -104,34 +103,15 @@ bool DiskFile::write_from(MutableBytes memory, Spans spans) {
   return written;
 }
 
-void DiskFile::announce_read(Spans spans) {
-  const std::lock_guard lock(landing_);
-  announced_.insert(announced_.end(), spans.begin(), spans.end());
-}
-
-void DiskFile::prefetch(Spans spans) {
+// The kernel is told of them all first, so that the device has more than one to work on.
+bool DiskFile::read(Spans spans, std::uint64_t series) {
   for (const auto& [in_file, in_memory] : spans) {
     if (in_memory.length == 0) continue;  // Which would mean the whole file.
     posix_fadvise(file_.get(), static_cast<off_t>(in_file), static_cast<off_t>(in_memory.length),
                   POSIX_FADV_WILLNEED);
   }
-}
-
-// The kernel is told of all the reads that wait, so that the device has many to work on.
-bool DiskFile::read(Spans spans, std::uint64_t series) {
-  constexpr std::uint64_t kMostCached = 8 * kMiB;
-  std::unique_lock lock(landing_);
-  const std::vector<FileSpan> later = std::exchange(announced_, {});
-  lock.unlock();
-  prefetch(spans);
-  prefetch(later);
-  for (const FileSpan& span : later) prefetched_ += span.in_memory.length;
   const bool read = read_staged(spans, series);
-  for (const FileSpan& span : spans) {
-    prefetched_ -= std::min(prefetched_, span.in_memory.length);
-    cached_ += span.in_memory.length;
-  }
-  if (prefetched_ == 0 || cached_ >= kMostCached) drop_cached();
+  drop_cached();
   return read;
 }
 
@@ -172,10 +152,7 @@ void DiskFile::abandon_reads() {
   ++series_;
 }
 
-void DiskFile::drop_cached() {
-  posix_fadvise(file_.get(), 0, 0, POSIX_FADV_DONTNEED);
-  cached_ = 0;
-}
+void DiskFile::drop_cached() { posix_fadvise(file_.get(), 0, 0, POSIX_FADV_DONTNEED); }
 
 // A file system that cannot punch holes keeps the blocks, and later objects use them again.
 void DiskFile::erase(std::vector<Extent> ranges) {

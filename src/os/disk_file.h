@@ -31,10 +31,7 @@ class DiskFile {
   bool read(Spans spans, std::uint64_t series);
   void erase(std::vector<Extent> ranges);
 
-  // These three are for another thread. Each read() is announced, so that the one before it can
-  // have the device begin.
-  void announce_read(Spans spans);
-  // A read is given the series() of when it was ordered. Once
+  // These two are for another thread. A read is given the series() of when it was ordered. Once
   // that has been abandoned, the read writes nothing more to memory, however late the disk answers.
   std::uint64_t series() const { return series_; }
   void abandon_reads();
@@ -44,7 +41,6 @@ class DiskFile {
   bool move_all(Spans spans, MutableBytes memory, Move move);
   bool write_from(MutableBytes memory, Spans spans);
   bool read_staged(Spans spans, std::uint64_t series);
-  void prefetch(Spans spans);
   void drop_cached();
 
   Fd file_;
@@ -52,9 +48,6 @@ class DiskFile {
   Buffer staging_;
   std::mutex landing_;  // Held to change the series, or to copy from `staging_`.
   std::uint64_t series_ = 0;
-  std::vector<FileSpan> announced_;  // Under that lock too. They have not been prefetched.
-  std::uint64_t prefetched_ = 0;     // Bytes that have yet to be read.
-  std::uint64_t cached_ = 0;         // Those that have been, and may still be in the page cache.
 };
 
 }  // namespace plasmid::os

@@ -90,7 +90,6 @@ void DiskThread::write_zeros(Extent range) {
 }
 
 void DiskThread::read(Spans spans) {
-  file_.announce_read(spans);
   thread_.submit([this, spans = std::move(spans), series = file_.series()] {
     finish("read from", file_.read(spans, series));
   });
