@@ -85,4 +85,5 @@ No argument landed elsewhere than on a surviving node that its scatter had named
 - **That the view's suspicion was enough to repair.** Among three nodes one observer can hold three rings, so a cut between two others made a node suspect for 5 ms. An owner then left it out of `locations` (seed 987). Hence the owner's own probe.
 - **That a late partner is like one that refuses.** After four refusals the owner lets copies share a rack. A rack that is cut off for a second would then have kept both copies of its puts.
 - **That a read which has had a search is safe from a slow holder.** A stall began the search, one piece then landed, and the fetch took that holder for healthy again.
+- **That any failed dial shows a dead node.** One connection that broke during its handshake had a healthy home passed over after 0.2 s (seed 17000001487). Now only a refusal counts at once, and a ping is repeated in case it was lost.
 - **That passing over the first offer would do.** The homes that went just after they had stored an object still held up its second copy for a timeout.

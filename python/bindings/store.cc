@@ -298,6 +298,7 @@ void bind_writing(nb::class_<Store>& store) {
       .def("scatter", &Store::scatter, "buffers"_a, "nodes"_a, timeout_argument(), nb::kw_only(),
            copies, detached, job, keys,
            "Places buffers[i] on nodes[i], and returns their refs once all are saved there.\n\n"
+           "In a job, a silent, stalled or draining node is passed over, and `ref.home` tells.\n"
            "The whole may be larger than this node's store. If some fail, the error's\n"
            "`results` has a ref or an error for each buffer.")
       .def("create", &Store::create, "size"_a, timeout_argument(), nb::kw_only(), copies, detached,

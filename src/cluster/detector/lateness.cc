@@ -138,7 +138,7 @@ std::vector<PeerId> Lateness::look(std::uint64_t moved_bytes) {
   return late;
 }
 
-// A ping is repeated once in each patience, since it may have been lost with its connection.
+// A ping is repeated, since it may have been lost with its connection.
 void Lateness::review(PeerId peer, Awaited& awaited, Duration lived, std::size_t& pings_left) {
   const Time answered_at = detector_.answered_at(peer);
   // It answers, but not the ping, which is in a long queue or was lost with its connection.
@@ -156,12 +156,16 @@ void Lateness::review(PeerId peer, Awaited& awaited, Duration lived, std::size_t
   const Duration limit = patience();
   bool must_ping = is_queued || (!awaited.is_pinged && awaited.since <= context_.now - lived);
   if (awaited.is_pinged) {
-    must_ping = (awaited.unanswered_for + lived) / limit > awaited.unanswered_for / limit;
+    const Duration repeat = awaited.is_silent ? limit : limit / 4;
+    must_ping = (awaited.unanswered_for + lived) / repeat > awaited.unanswered_for / repeat;
     awaited.unanswered_for += lived;
     const bool is_excused = roster_.membership().says_it_is_slow(peers_.address(peer));
-    awaited.is_silent = awaited.is_silent || detector_.is_unreachable(peer) ||
+    // A dial that broke once is tried again only at the next tick.
+    const bool is_cut = detector_.has_bad_path(peer) && !detector_.is_unreachable(peer);
+    const Cause trouble = detector_.blame(ErrorCode::kNodeUnreachable, peer).cause;
+    awaited.is_silent = awaited.is_silent || trouble == Cause::kRefused ||
                         (awaited.unanswered_for >= limit && !is_excused) ||
-                        (awaited.unanswered_for >= limit / 2 && detector_.has_bad_path(peer));
+                        (awaited.unanswered_for >= limit / 2 && is_cut);
   }
   if ((!must_ping && !needs_timing(awaited)) || pings_left == 0) return;
   --pings_left;

@@ -229,11 +229,12 @@ void Calls::on_outcomes(const Call& call, std::span<const wire::Outcome> outcome
   }
 }
 
-// News of a return may take a timeout.
+// News of a return may take a timeout. A removal counts as a break.
 void Calls::judge_passing_over(const Call& call, const Call::Item& item) {
   const Time since = call.scatter_start - run_.scenario.timeout;
   const bool has_cause = primaries_.was_draining(item.reader, since) ||
                          outages_.last_broken({call.node, item.reader}, run_.now()) >= since ||
+                         outages_.longest_break({call.node, item.reader}, since) > Duration() ||
                          outages_.was_hindered(item.reader, since, run_.now()) ||
                          outages_.was_hindered(call.node, since, run_.now());
   if (item.object.owner.job != nullptr && has_cause) return;
