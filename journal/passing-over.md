@@ -53,6 +53,9 @@ A read needs no such care, since its second holder is as good as the home. It tu
 | Only silent nodes are passed over | 7.3 | not measured |
 | Stalled homes too, and reads turn unless they have had a search | 1.8, 2.6 | 2.63, 0.78, 0.66 |
 | Reads turn in a search too | not measured | 0.21, 0.54 |
+| **Slow holders are looked for only with stalls: after 150 ms, and not 40** | not measured | 0.22, 0.28, 0.31 |
+
+The earlier look woke every busy receiver more often, at a cost that was never measured. It also moved one of the first seeds onto [an open bug](bugs/jobs-rare-seeds-fail.md), which is what prompted the change.
 
 The slowest of 19 puts of 10 MB took 0.53 to 1.08 s beside the slow link, and 0.35 to 0.53 s without it. A home must once wait four times a usual batch before it asks another partner.
 

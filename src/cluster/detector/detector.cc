@@ -174,8 +174,7 @@ Failure Detector::blame(ErrorCode code, PeerId node) const {
   const Node* known = find_node(node);
   const Time joined_at = roster_.membership().joined_at();
   if (known != nullptr && joined_at > context_.now - (context_.settings.timeout / 2) &&
-      known->answered_at < joined_at && known->absent_since == kNever &&
-      most_silence(*known) > kTicksPerTimeout / 2) {
+      known->absent_since == kNever && most_silence(*known) > kTicksPerTimeout / 2) {
     return unjoined;
   }
   return {code, known == nullptr ? Cause::kSilent : known->trouble, peers_.address(node)};

@@ -215,7 +215,7 @@ void Receiver::review_stripes() {
 std::vector<PeerId> Receiver::find_stalled() {
   std::vector<PeerId> stalled;
   if (context_.now < next_look_) return stalled;
-  next_look_ = owing_.empty() ? kNever : context_.now + kShortestLag / 2;
+  next_look_ = owing_.empty() ? kNever : context_.now + kShortestStall / 3;
   const Time lags_since = context_.now - std::max(kShortestLag, kRoundTripsToLag * usual_latency_);
   for (Inlet& inlet : owing_) {
     inlet.is_stalled = context_.now - inlet.last_progress >= time_to_stall(inlet);
@@ -328,7 +328,7 @@ Pool<Granted>::Pointer Receiver::open_grant(Queue& queue, Want* want, const Rang
     inlet.in_flight.emplace(peers_, detector_, inlet.peer);
     inlet.last_progress = context_.now;
     owing_.push_back(inlet);
-    next_look_ = std::min(next_look_, context_.now + kShortestLag);
+    next_look_ = std::min(next_look_, context_.now + kShortestStall);
   }
   inlet.has_delivered = false;
   auto granted = pool_.make(want, static_cast<Lane>(lane), range, windows_[lane], surcharge);
