@@ -173,8 +173,9 @@ Failure Detector::blame(ErrorCode code, PeerId node) const {
   // Nor is a node to blame that could not be dialed for most of its silence.
   const Node* known = find_node(node);
   const Time joined_at = roster_.membership().joined_at();
-  if (known != nullptr && joined_at > context_.now - (context_.settings.timeout / 2) &&
-      known->absent_since == kNever && most_silence(*known) > kTicksPerTimeout / 2) {
+  if (code != ErrorCode::kNodeUnreachable && known != nullptr &&
+      joined_at > context_.now - (context_.settings.timeout / 2) && known->absent_since == kNever &&
+      most_silence(*known) > kTicksPerTimeout / 2) {
     return unjoined;
   }
   return {code, known == nullptr ? Cause::kSilent : known->trouble, peers_.address(node)};
