@@ -60,6 +60,7 @@ void Verdicts::judge_of_job(const Call& call, const Call::Item& item, const Fail
 
 void Verdicts::judge_allocation(const Call& call, const Failure& failure) {
   if (failure.cause == Cause::kNotBooked) return;  // BatchedSave judges the whole call.
+  if (failure.cause == Cause::kNotJoined && views_.was_unjoined(call.node, call.start)) return;
   if (!failure || was_unreachable({call.node, node_at(failure.node)}, call.start)) return;
   run_.violate("2b no false error", "{} gave {}, without cause", call.name, describe(failure));
 }
