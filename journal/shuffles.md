@@ -57,6 +57,9 @@ With the defaults on 32 idle cores, `dense` warm took 1.17 to 1.22 s in six runs
 `plasmid bench shuffle --size 2GB --blocks 40` ran once, on 32 cores that other work kept at a load of 35 to 45. **So these show only the order:** Plasmid 3.9 s, Dask's P2P 9.4 s, and Ray Data's default hash shuffle 12.5 s.
 The peers' times include their schedulers, and they sent clear text with one copy. Ray's older `HASH_SHUFFLE` was slower than its default on three nodes, and with one CPU for each node it never finished.
 
+Then 2 of 20 nodes fell silent once half of 80 producers had written (`--systems plasmid-killed`, 200 MB, on three busy cores). Every row was right in three runs. The dead nodes' 4 unfinished producers ran elsewhere, and 4, 2 and 4 finished ones ran again.
+That took 12 to 18 s against 1 to 4 without the fault, since a loss is reported only after the `--timeout`.
+
 ## A wrong guess
 On `dense` the last commit comes 0.2 s after the wire limit, and we blamed a link that stands idle while every producer hashes all its pieces. So 03e69e60 saved a sixteenth of a large batch first.
 The median producer ended sooner, at 0.78 to 0.88 s against 0.96 to 1.04, but the last did not: the shuffle took 1.27, 1.18 and 1.18 s, against 1.22, 1.17 and 1.19. It was removed. The tail is the place to look.
