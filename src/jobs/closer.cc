@@ -169,6 +169,17 @@ bool WitnessLog::add(const ObjectId& object) {
   return true;
 }
 
+void WitnessLog::remove(OwnerId share, std::span<const std::uint64_t> numbers) {
+  Log* log = find_in(logs_, share);
+  if (log == nullptr || log->numbers.empty()) return;
+  Set<std::uint64_t> freed;
+  for (const std::uint64_t number : numbers) {
+    if (number >= log->latest.published_below) freed.insert(number);
+  }
+  if (freed.empty()) return;
+  std::erase_if(log->numbers, [&](std::uint64_t number) { return freed.contains(number); });
+}
+
 std::vector<wire::ShareRun> WitnessLog::fence(std::span<const wire::Writer> writers) {
   std::vector<wire::ShareRun> runs;
   for (const wire::Writer& writer : writers) {
@@ -177,6 +188,8 @@ std::vector<wire::ShareRun> WitnessLog::fence(std::span<const wire::Writer> writ
     founder.is_unchanged = false;
     for (const OwnerId share : founder.shares) {
       std::vector<std::uint64_t>& numbers = logs_.at(share).numbers;
+      if (const Share* known = cluster_.shares.find(share))
+        std::erase_if(numbers, [&](std::uint64_t number) { return known->freed.contains(number); });
       std::ranges::sort(numbers);
       for (const NumberSet::Run& run : NumberSet::of(numbers).runs()) runs.push_back({share, run});
     }

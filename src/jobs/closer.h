@@ -62,6 +62,8 @@ class WitnessLog {
   std::uint64_t add(const wire::In<wire::Commit>& commit);
   // False, and logs nothing, unless the founder is known to be beyond that term.
   bool add(const ObjectId& object);
+  // They are freed. If their put has failed, the catalog may never hear so.
+  void remove(OwnerId share, std::span<const std::uint64_t> numbers);
   // A node that drains answers in advance, since a writer may have died unnoticed.
   void follow_drain();
   bool is_handed_on() const { return !leaving_; }

@@ -104,6 +104,10 @@ std::optional<bool> Jobs::on_peer_message(PeerId link, const wire::Message& mess
   provisionals_.on_heard(from);
   if (message.kind == wire::Grant::kKind) return std::nullopt;
   if (const auto offer = message.as<wire::Offer>()) shares.learn(offer->ref);
+  if (const auto drop = message.as<wire::Drop>())
+    witness_log_.remove(drop->route.owner, drop->items);
+  if (const auto noted = message.as<wire::HoldingsNoted>())
+    witness_log_.remove(noted->share, noted->items);
   if (is_contested(cluster_, from, message)) return true;
   if (wire::JobPeerKinds::include(message)) return link == from && on_job_message(from, message);
   if (wire::ToOwnerKinds::include(message)) return on_steward_message(link, message);
