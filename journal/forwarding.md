@@ -76,6 +76,6 @@ With one link of 20 cut to a hundredth (`plasmid bench wave --writes --variant s
 
 ## What it costs
 - A witness's log keeps 8 bytes for each number from the share's oldest unfinished put on. A draft that stays open for a long time holds that back for all its node's puts into that job.
-- A witness logs an object before its put is over. If that put fails, and its founder dies before the catalog has the free, a list can call the object lost. That was so before only after a commit.
+- A witness logs an object before its put is over. So it must strike the number if that put fails, which [we first left out](bugs/jobs-failed-put-is-called-lost.md).
 - A copy whose home dies before it has answered is unknown to the steward for up to `T/2`.
 - There are still two ways to make a put's copies. The steward's is needed for workers' objects anyway, but its commit, of about 250 lines, now serves only the cases of P6.

@@ -5,7 +5,6 @@ with which an independent review first showed the bug. The [known issues](../../
 [the cost of all the fixes together](../runs/cost-of-1.1.md) was measured separately.
 
 ## Still open
-- [A list can call the objects of a failed put lost](jobs-failed-put-is-called-lost.md)
 - [A list of datasets can wait for a member, and then again for the catalog](datasets-ls-waits-twice.md)
 - [A few of the simulator's seeds in 10,000 fail](jobs-rare-seeds-fail.md)
 - [Single puts can take the room that their readers need](store-single-puts-book-nothing.md)
@@ -58,6 +57,7 @@ with which an independent review first showed the bug. The [known issues](../../
 - [A signal to the process group of `plasmid run` reaches the command twice](commands-groups-signal-arrives-twice.md)
 
 ### Lists
+- [A list could call the objects of a failed put lost](jobs-failed-put-is-called-lost.md)
 - [`refs` and `jobs` leave out lost objects once the node that put them has ended](jobs-lists-forget-lost-objects.md)
 - [Lists leave out what members make together after they were cut off in turn](jobs-lists-miss-late-company.md)
 - [Lists raise after two machines vanish together, until they are removed](jobs-lists-raise-for-two-that-vanish.md)

@@ -10,7 +10,7 @@ Nodes were encrypted, and most had a network namespace each. Compilers shared th
 |---|---|---|
 | Wrong answer | Once crashed founders came back empty, the nodes' `objects_lost` fell to zero, though 100 objects were still lost. After full heaps, `short_of_copies` stayed above zero for ever | Fixed |
 | Wrong answer | In C++, a put into `Job{}` made an object that ended with its worker. `end_job` of another cluster's job returned | Fixed |
-| False error | After one death, `refs` called the objects of a scatter lost that had timed out while the catalog was away | [Open](../bugs/jobs-failed-put-is-called-lost.md) |
+| False error | After one death, `refs` called the objects of a scatter lost that had timed out while the catalog was away | [Fixed](../bugs/jobs-failed-put-is-called-lost.md) |
 | False error | A node that was admitted just before a get's deadline blamed the sound holder, with `ObjectLost` or `OwnerDied` | Fixed at the second try |
 | False error | `datasets.ls` blamed sound nodes during a storm of resets | Fixed for free cores. It was seen again only where the resets starved a node |
 | False error | With etcd, a takeover took 3.2 s with no keys, 4.9 s with 200,000 and 14.9 s with a million, so calls raised | A standby now follows the log |

@@ -4,15 +4,12 @@ import asyncio
 import contextlib
 import time
 
-import pytest
-
 import plasmid
 from plasmid.aio import AsyncStore
 
 TIMEOUT = 4
 
 
-@pytest.mark.xfail(reason="journal/bugs/jobs-failed-put-is-called-lost.md", strict=False)
 def test_a_list_calls_nothing_lost_that_a_failed_scatter_has_dropped(start_cluster):
     cluster = start_cluster(5, store="64MiB", timeout=TIMEOUT)
     writer, reader = cluster.connect(0), cluster.connect(1)
