@@ -13,7 +13,7 @@ Nodes were encrypted, and most had a network namespace each. Compilers shared th
 | False error | After one death, `refs` called the objects of a scatter lost that had timed out while the catalog was away | [Fixed](../bugs/jobs-failed-put-is-called-lost.md) |
 | False error | A node that was admitted just before a get's deadline blamed the sound holder, with `ObjectLost` or `OwnerDied` | Fixed at the second try |
 | False error | `datasets.ls` blamed sound nodes during a storm of resets | Fixed for free cores. It was seen again only where the resets starved a node |
-| False error | With etcd, a takeover took 3.2 s with no keys, 4.9 s with 200,000 and 14.9 s with a million, so calls raised | A standby now follows the log |
+| False error | With etcd, a takeover took 3.2 s with no keys, 4.9 s with 200,000 and 14.9 s with a million, so calls raised | Fixed: 3.0 s with a million. It was 10 s if the standby had not yet caught up |
 | Late error | `datasets.ls` raised after up to `1.7 T`, since each of its listings has a timeout of its own | [Open](../bugs/datasets-ls-waits-twice.md), though shorter |
 | Misleading | A shuffle's timeout named the reader's own node, and `timeout=0` never succeeded | Fixed |
 | Misleading | A job's `lost` stays above zero after reruns have mended its shuffle | The manual says so |
@@ -48,6 +48,8 @@ It now has the profiles `etcd`, `etcd_outages`, `defaults`, `keys` and `shuffles
 | 5b5d7e84 | `defaults`, `keys`, `shuffles` and nine more | 400109 | 494,804 | 16: 13 from the check's wrong homes for detached scatters, two within stalls, and an `ls` that named a member for the catalog |
 | 7a2be957 | `partitions`, `busy`, `bulk`, `defaults`, `keys`, `shuffles` | 400110 | 176,961 | 0 |
 | fee4d4c1 | `keys`, `outages`, `etcd_outages`, `heirs` | 400111 | 166,517 | 2: the failed put that was called lost |
+| 9fa4edfe, and the change that passes over stalled homes | `defaults` | 400112, 400113 | 77,648 | 0. Five scatters passed over a sound home during stalls, and were not traced |
+| eb4a4e9a | `outages`, for 45 s | 400114 | 25,673 | 0 |
 
 Most runs also had findings that the check marks as noise, since a node or worker had waited for a core for long enough to explain them. Those about losses were traced, and the late or false errors among them were not.
 

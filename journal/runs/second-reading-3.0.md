@@ -36,3 +36,4 @@ And a cut between any two nodes gives a dataset's free `3 T`, where only a cut f
 | The fault test's homes | They come from the refs, and only a job's scatter may move | As strict. An error at the second place is still judged against the node that was named |
 | `test_its_requests_do_not_grow_with_objects` | Allows 2.5 requests for each second that it takes | Slightly looser, and right: the old bound was a hidden limit on time. A request for every 200 objects would still fail it |
 | `test_frees_of_datasets_leave_the_heap_to_other_calls` | Its made-up names now raise | As strict, as long as such frees still reach the catalog |
+| Simulator: a scatter on a node that has not joined, or to one that was removed | Its error, or its passing over, is excused | Accepted: the manual describes both states |
