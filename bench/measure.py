@@ -124,11 +124,9 @@ CURRENT = PREVIOUS | {
 DEFAULTS = {
     "dense": job("dense", "cold", DEFAULT),
     "dense-warm": job("dense", "warm", DEFAULT),
-    "rack": job("rack", "cold", DEFAULT),
-    "cohort": job("cohort", "cold", DEFAULT),
     "pair": links("pair"),
     "pair-encrypted": encrypted(links("pair")),
-    "ucx": peer("ucx --threads 5", "gbit"),  # Ten processes, for as many cores as the pair uses.
+    "ucx": peer("ucx --threads 5", "gbit"),  # Ten processes: about the pair's cores.
 }
 WAVE = {
     "silent": wave("silent"),

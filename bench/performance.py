@@ -64,9 +64,8 @@ SMALL_OBJECTS = {
 }
 PANELS = {  # The first bar's case gives the wire limit.
     "The main job on 7 nodes of 32 workers": {
-        "Plasmid": "current dense s",
-        "Plasmid, encrypted": "current dense-tls s",
-        "Plasmid 1.1": "previous dense s",
+        "Plasmid": "defaults dense s",
+        "Plasmid 2.1": "before dense s",
         "Ray": "peers ray s",
     },
     "300 MB to 15 nodes at 1 Gbit/s": {
@@ -135,18 +134,19 @@ def table(headings: list[str], rows: Iterable[list[str]]) -> str:
     return "\n\n" + "".join(f"| {' | '.join(line)} |\n" for line in lines) + "\n"
 
 
-def jobs(results: Results, cases: Iterable[str]) -> str:
+def jobs(results: Results, series: str, heading: str, older: dict[str, str]) -> str:
+    """The cases of the main job that a series has. `older` are the headings of other series."""
     rows = []
-    for case in cases:
+    for case, title in JOBS.items():
+        if (seconds := f"{series} {case} s") not in results:
+            continue
         limit, over = "", ""
-        if (figure := f"current {case} limit") in results:
+        if (figure := f"{series} {case} limit") in results:
             limit = rounded(np.median(results[figure]))
-            over = cell(results[f"current {case} s"] / results[figure])
-        others = (f"current {case}-tls s", f"previous {case} s", f"first {case} s")
-        seconds = results.cell(f"current {case} s")
-        rows.append([JOBS[case], limit, seconds, over, *map(results.cell, others)])
-    headings = ["Seconds", "Wire limit", "Clear text", "Over the limit", "Encrypted"]
-    return table([*headings, "Version 1.1", "First version"], rows)
+            over = cell(results[seconds] / results[figure])
+        others = [results.cell(f"{other} {case} s") for other in older]
+        rows.append([title, limit, results.cell(seconds), over, *others])
+    return table(["Seconds", "Wire limit", heading, "Over the limit", *older.values()], rows)
 
 
 def waves(results: Results) -> str:
@@ -187,7 +187,10 @@ def large_objects(results: Results) -> str:
 def runtimes(results: Results) -> str:
     broadcast = "current broadcast s"
     titles = {
-        "`dense`, on Ray's object store": ("peers ray s", "current dense s"),
+        "`dense`, on Ray's object store in clear text with one copy": (
+            "peers ray s",
+            "defaults dense s",
+        ),
         "The pipeline example, on Ray alone": ("current ray-pipeline s", "current pipeline s"),
         "300 MB to 15 nodes at 1 Gbit/s, on Dask": ("peers dask s", broadcast),
         "The same, with Dask's `replicate()`": ("peers replicate s", broadcast),
@@ -203,8 +206,10 @@ def runtimes(results: Results) -> str:
 def passages(results: Results) -> dict[str, str]:
     """What goes between the marks of each name."""
     return results.facts | {
-        "headline": jobs(results, ("dense", "dense-warm", "wide")),
-        "jobs": jobs(results, JOBS),
+        "headline": jobs(results, "defaults", "Plasmid", {"before": "Version 2.1"}),
+        "jobs": jobs(
+            results, "current", "Clear text", {"previous": "Version 1.1", "first": "First version"}
+        ),
         "waves": waves(results),
         "runtimes": runtimes(results),
         "transfers": rates(results, "Gbit/s", TRANSFERS),
@@ -212,8 +217,10 @@ def passages(results: Results) -> dict[str, str]:
         "small-objects": rates(results, "Thousands of objects a second", SMALL_OBJECTS),
         "popular": results.cell("current popular s"),
         "previous-popular": results.cell("previous popular s"),
-        "ray": results.ratio("peers ray s", "current dense s"),
-        "encryption": results.ratio("current dense-tls s", "current dense s"),
+        "ray": results.ratio("peers ray s", "defaults dense s"),
+        "pair": results.cell("defaults pair gbit", np.min),
+        "pair-encrypted": results.cell("defaults pair-encrypted gbit", np.min),
+        "small-ucx": results.cell("defaults ucx gbit", np.min),
         "ucx": results.ratio("current ucx gbit", "current pair gbit"),
         "mooncake": results.ratio("current mooncake gbit", "current pair gbit"),
         "valkey": results.ratio("current valkey mget", "current gather 1KB"),

@@ -60,7 +60,27 @@ Late in several runs the driver's link was full, and one task's node finished 0.
 
 What it costs: on a fast link, a small read may queue behind 1 ms more of a swarm. A second holder in another rack sends some blocks over its uplink. Neither was measured.
 
+## The result: both goals are missed
+These alternated on another Zen 3, with a new seed, and every worker compared every byte. Version 2.1's runs had more steal time.
+
+| | 75cb22ab, s | f325b8f0, s | Over the limit | Goal | All cores' CPU s |
+|---|---|---|--:|--:|---|
+| Cold | 3.26, 4.38, 3.00 | 1.95, 2.04, 1.97 | 1.43 | 1.3 | 65 and 38 |
+| Warm | 2.57, 2.10, 1.98 | 1.52, 1.36, 1.56 | 1.57 | 1.35 | 30 and 16 |
+
+Nearly all of that gain is from Noise and forwarding. Each change below was turned off for one run:
+
+| Without | Seconds | What it shows |
+|---|--:|---|
+| The second seeder, cold | 2.03 | The last index came at 1.83 s instead of 1.40 to 1.48. The scatters end last either way |
+| Busier threads, cold | 1.96 | 43 CPU s instead of 38, and the same time |
+| Sparing the producers' node in gathers, warm | 1.86 | That is worth about 0.35 s |
+
+**The producers' link now bounds both.** For the first 0.5 s of a warm run it carried 8 to 20 Gbit/s. Its sender's window was full at 3 to 8 MB, while 30 MB of grants waited and the lock was held a third of the time.
+So a piece's round trip is about as long as the slack, and the window hardly grows. A window that starts from the link's rate is the next thing to try.
+The bytes on the links also suggest that nearly every second copy stayed on the producers' node, which has it staged. The wire limit assumes that they are spread.
+
 ## Wrong guesses
 - **That six threads were too few for encryption.** Ten, with four times the budget, took 3.31 s instead of 3.19.
-- **That a sender's window held the scatters back beside the swarm.** Twice the slack changed nothing.
+- **That twice a sender's slack would free the scatters.** It changed nothing, though that window is what they wait for.
 - **That a machine with no other work is quiet.** One whole race was lost because its host withheld most of its cores. Runs took 3 to 12 s, and only the steal time showed why.

@@ -45,4 +45,4 @@ What it costs: while shorter calls keep a destination busy, a huge one gets only
 ## Wrong guesses
 - **That each scatter had a queue of its own,** as the code said. A queue was named by the objects' owner and the call's tag. A job's workers on one node share an owner, and count their tags alike, so all 32 shared one queue and turns did nothing.
 - **That a pause of 20 ms shows stuck offers.** On a busy machine such pauses are common, and each let all the waiting calls go at once.
-- **That small first batches would win back the start.** The link now starts sooner and rises more slowly. It still loses about 0.2 s in a job, for a reason that is not shown.
+- **That small first batches would win back the start.** The link now starts sooner and rises more slowly. It still loses about 0.2 s in a job, while [the sender's window grows](dense-with-the-defaults.md).

@@ -50,11 +50,11 @@ def test_the_documents_and_plots_show_the_recorded_results(tree):
 def test_new_results_replace_the_figures_and_their_commit(tree):
     for results in tree.glob("bench/results/*"):
         set_commit(results, "abc1234")
-    lines = (tree / RESULTS).read_text().splitlines()
-    lines = [line for line in lines if line.split()[0] not in ("dense", "dense-tls")]
-    lines += ["dense-tls s=77.7"]
-    lines += [f"dense s={seconds} limit=2 cpu=1" for seconds in (19, 5, 7)]
-    (tree / RESULTS).write_text("\n".join(lines))
+    for series, runs in (("defaults", (19, 5, 7)), ("before", (77.7,))):
+        results = tree / f"bench/results/{series}.txt"
+        lines = [line for line in results.read_text().splitlines() if line.split()[0] != "dense"]
+        lines += [f"dense s={seconds} limit=2 cpu=1" for seconds in runs]
+        results.write_text("\n".join(lines))
 
     make_figures(tree)
     for document in DOCUMENTS:
