@@ -78,7 +78,7 @@ Nearly all of that gain is from Noise and forwarding. Each change below was turn
 
 **The producers' link now bounds both.** For the first 0.5 s of a warm run it carried 8 to 20 Gbit/s. Its sender's window was full at 3 to 8 MB, while 30 MB of grants waited and the lock was held a third of the time.
 So a piece's round trip is about as long as the slack, and the window hardly grows. A window that starts from the link's rate is the next thing to try.
-The bytes on the links also suggest that nearly every second copy stayed on the producers' node, which has it staged. The wire limit assumes that they are spread.
+The bytes on the links also suggest that nearly every second copy stayed on the producers' node, which has it staged. The wire limit assumes that they are spread. In a scatter on seven roomy nodes outside the benchmark, the producer had a seventh of all copies. The benchmark itself has not been checked.
 
 ## Wrong guesses
 - **That six threads were too few for encryption.** Ten, with four times the budget, took 3.31 s instead of 3.19.

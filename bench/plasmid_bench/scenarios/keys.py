@@ -52,7 +52,8 @@ def _time_single_calls(writer: plasmid.Store, reader: plasmid.Store) -> dict[str
 def _time_many(cluster: Cluster, store: plasmid.Store, total: int) -> dict[str, object]:
     keys = [f"sample-{index % 1000}/region-{index}" for index in range(total)]
     job, rows = store.job("many"), cluster.catalog_metrics()["rows"]
-    made, listed, figures = [], {}, {}
+    made, listed = [], {}
+    figures: dict[str, object] = {}
 
     def end() -> None:
         store.end_job(job)
