@@ -87,8 +87,10 @@ def machines(size: int, ray_alone: bool) -> Iterator[Callable[[], None]]:
         ray.get([SPREAD(variants.warm_up).remote() for _ in range(WORKERS * (NODES - 1))])
 
         def kill() -> None:
-            node.kill()
+            # A machine's tasks die with it. Here they could outlive their node, and report an error.
+            node.freeze()
             cluster.remove_node(last, allow_graceful=False)
+            node.kill()
 
         yield kill
         left = sum(ours.connect(n).stats()["store_primary_bytes"] for n in range(NODES - 1))

@@ -300,6 +300,7 @@ def test_a_stopping_node_costs_a_paused_worker_no_possible_last_copy(start_clust
     worker, refs, _ = start_owner(cluster.nodes[1], cluster.nodes[2], *[MIB] * 20)
     cache_on(reader, *refs)
     worker.send_signal(signal.SIGSTOP)
+    os.waitid(os.P_PID, worker.pid, os.WSTOPPED | os.WNOWAIT)  # Or it may yet answer.
     cluster.nodes[2].freeze()
     cluster.nodes[0].process.terminate()
     time.sleep(16)
