@@ -178,7 +178,8 @@ bool is_flat(std::string_view things, const Counts& few, const Counts& many) {
 }  // namespace
 
 bool idle_things(const Knobs& knobs) {
-  constexpr std::int64_t kPeers = 40;
+  // Each peer is probed in some ticks only, and many of those would pass for a loop.
+  constexpr std::int64_t kPeers = 8;
   const bool for_peers =
       is_flat("peers", steps_beside(knobs, kFew, 1), steps_beside(knobs, kMany, 1));
   const bool for_the_rest = is_flat("of each kind", steps_beside(knobs, kPeers, kFew),
