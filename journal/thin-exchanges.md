@@ -88,6 +88,15 @@ These are single runs at full size on a 32-core EPYC, of one build. It also has 
 The runs with everything on and nothing else changed came first, while the cores waited for their host's for 302 s: `crumbs` took 20.1 s, and `cohort` 6.8 against 8.7 switched off.
 The choice of holder gains 5% at most, which one run cannot show. `wide` on 48 nodes took 4.1 and 4.3 s, cold and warm, against 4.8 and 4.7 switched off.
 
+Together with [Noise](encryption.md) and [forwarding](forwarding.md), 2c9bd638 against 75cb22ab, in three alternating runs on 32 idle cores, warm, encrypted and with two copies. Each figure is when the last worker had gathered.
+
+| Seconds | 75cb22ab | 2c9bd638 | Ratio of medians | Goal |
+|---|--:|--:|--:|--:|
+| `crumbs` | 35.5, 36.5, 36.5 | 12.4, 13.5, 14.8 | 0.37 | 0.4 |
+| `cohort` | 8.7, 8.9, 9.7 | 4.6, 5.0, 5.3 | 0.55 | 0.5 |
+
+The old version was slower than on other days, when it took 28 to 34 s and 6.5 to 8.3 s.
+
 ## What gained nothing
 Odd nodes ran the variant, and even nodes did not, in one run of the small `crumbs`. That cancels the machine's noise: a control gave 1.004 and 0.997.
 

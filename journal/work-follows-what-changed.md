@@ -72,6 +72,9 @@ Counters in the code would see only the loops that someone had thought of. The p
 
 **What still walks.** A change of the view wakes each steward, which looks at its holders. `stats()` and the status walk the shares, on request. A stopping node looks at all members in each poll.
 
+**The count is of one tick, and depends on its phase.** After an unrelated change, the probes of 25 of 40 peers fell into that tick in one run alone, and passed for a loop. The count of idle things now has 8 peers, which hides a cost of under 0.25 instructions for each pair of peer and thing.
+Three ticks in a row took 64,000 instructions beside 200 things of each kind, and over 400,000 beside 1,200. That may be the renewal of leases, or a walk. It is not traced. `PushQueues::tick` also walks its table of destinations.
+
 ## Wrong guesses
 - **That the draining node was the whole problem.** Once it was fixed, the others used 3.5 times the control's CPU, in a profile with no peak.
 - **That batching the offers would be the large gain.** It was a loss. The packets between takers and stewards were the cost.
