@@ -87,7 +87,7 @@ def machines(size: int, ray_alone: bool) -> Iterator[Callable[[], None]]:
         ray.get([SPREAD(variants.warm_up).remote() for _ in range(WORKERS * (NODES - 1))])
 
         def kill() -> None:
-            # A machine's tasks die with it. Here they could outlive their node, and report an error.
+            # A real machine's tasks die with it, and report no error.
             node.freeze()
             cluster.remove_node(last, allow_graceful=False)
             node.kill()
