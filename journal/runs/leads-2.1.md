@@ -23,6 +23,7 @@ A later fix may have removed some. The confirmed bugs are the [known issues](../
 ## Could be a false or late error, or a leftover
 | What | Evidence |
 |---|---|
+| A scatter to a frozen node raised after `1.01 T` | `test_a_scatter_from_a_nearly_full_store_waits_for_a_failed_node_only_once`, once at 2c9bd638 beside other work. Forty more runs took 0.78 to `0.97 T`, less their waits for a core |
 | Nodes stood still for up to 7 s, which gave 610 violations | The promise check, seed 5901. Probably [a draft's wait for every core](../bugs/store-new-pages-wait-for-every-core.md) |
 | Storms of resets gave false errors on starved hosts | The promise check, seeds 5201 and 5505 |
 | A scatter failed within 49 ms, just after its destination had restarted behind a cut | The promise check, `drains` 5907. Probably the check's fault |
