@@ -1,6 +1,6 @@
 """Aligns reads, shuffles them by region and calls SNPs. Ray schedules, and Plasmid has the data.
 
-    .venv/bin/pip install ray pyarrow && .venv/bin/python examples/pipeline.py
+    .venv/bin/pip install ray pyarrow psutil && .venv/bin/python examples/pipeline.py
 
 On a real cluster, run `plasmid node` on each machine, give `ray start` its $PLASMID_SOCKET, and
 keep only on_plasmid() and its tasks. The rest starts a cluster on this machine, and can break it.
@@ -19,6 +19,7 @@ from collections.abc import Callable, Iterator
 os.environ.update(RAY_ENABLE_WINDOWS_OR_OSX_CLUSTER="0", RAY_USAGE_STATS_ENABLED="0")
 os.environ.update(PYTHONPATH=sys.path[0])
 
+import psutil
 import ray
 import variants
 from ray.cluster_utils import Cluster
@@ -27,7 +28,7 @@ from variants import Calls, Index, Sizes
 import plasmid
 
 NODES, WORKERS = 4, 2
-SPREAD = ray.remote(scheduling_strategy="SPREAD")
+SPREAD = ray.remote(scheduling_strategy="SPREAD", retry_exceptions=[plasmid.NodeUnreachable])
 
 
 @SPREAD
@@ -87,10 +88,14 @@ def machines(size: int, ray_alone: bool) -> Iterator[Callable[[], None]]:
         ray.get([SPREAD(variants.warm_up).remote() for _ in range(WORKERS * (NODES - 1))])
 
         def kill() -> None:
-            # A real machine's tasks die with it, and report no error.
-            node.freeze()
-            cluster.remove_node(last, allow_graceful=False)
+            # A machine's tasks die with it. Ray's own kill would leave them running for a while.
+            raylet = psutil.Process(last.all_processes["raylet"][0].process.pid)
+            raylet.suspend()
+            for worker in raylet.children(recursive=True):
+                with contextlib.suppress(psutil.NoSuchProcess):
+                    worker.kill()
             node.kill()
+            cluster.remove_node(last, allow_graceful=False)
 
         yield kill
         left = sum(ours.connect(n).stats()["store_primary_bytes"] for n in range(NODES - 1))
