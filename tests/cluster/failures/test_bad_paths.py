@@ -74,11 +74,9 @@ def test_a_long_stream_hears_in_time_that_a_home_which_answers_has_lost_an_objec
     homes = [testbed.nodes[1].name] * 60_000 + [testbed.nodes[2].name]
     refs = owner.scatter([b"ACGT"] * len(homes), homes)
     testbed.nodes[2].restart()
-    give_up_at = time.monotonic() + 2 * TIMEOUT
     with raises_in_time(plasmid.ObjectLost, testbed):
         for _ in owner.stream(refs, timeout=10 * TIMEOUT):
             time.sleep(0.0002)
-            assert time.monotonic() < give_up_at
 
 
 def test_a_long_stream_hears_in_time_of_a_loss_behind_many_objects_that_have_a_second_holder(
@@ -89,11 +87,9 @@ def test_a_long_stream_hears_in_time_of_a_loss_behind_many_objects_that_have_a_s
     refs = owner.scatter([b"ACGT"] * 80_000, [home.name] * 80_000)
     testbed.connect(1).get_many(refs[:-1])
     home.restart()
-    give_up_at = time.monotonic() + 2 * TIMEOUT
     with raises_in_time(plasmid.ObjectLost, testbed):
         for _ in owner.stream(refs, timeout=10 * TIMEOUT):
             time.sleep(0.0002)
-            assert time.monotonic() < give_up_at
 
 
 def test_a_slowly_read_stream_raises_in_time_though_it_has_views_at_hand(start_testbed):
