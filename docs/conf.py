@@ -16,6 +16,7 @@ from docutils.parsers.rst import Directive
 from pygments.lexers import PythonLexer
 
 ROOT = Path(__file__).resolve().parent.parent
+READMES = ["examples", "tests/sim", "tests/fuzz", "bench/plasmid_bench/faults"]
 
 
 def output_of(*arguments: str) -> str:
@@ -27,7 +28,7 @@ project = "Plasmid"
 release = output_of("--version").split()[-1]
 extensions = ["autoapi.extension", "breathe", "myst_parser", "sphinx.ext.autodoc"]
 root_doc = "README"
-include_patterns = ["*.md", "docs/**", "examples/README.md", "journal/**"]
+include_patterns = ["*.md", "docs/**", "journal/**", *(f"{folder}/README.md" for folder in READMES)]
 default_role = "literal"
 highlight_language = "none"
 smartquotes = False

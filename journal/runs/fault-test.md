@@ -473,7 +473,7 @@ files wiped. With `T` = 2 s, the longest wait under 3a or 3c was 1.72 s, and the
 One more of that last kind, after 2.005 s, came up in three rounds at 6b074dc.
 
 ### Promises that nothing here checks
-Besides [the list](../../docs/fault-test.md#what-is-not-checked) that there was:
+Besides [the list](../../bench/plasmid_bench/faults/README.md#what-is-not-checked) that there was:
 - **3c for a scatter to several nodes.** A call is late only if it is late for each destination, so one healthy node switches the rule off. A throwaway script
   counted from the last fault of any destination instead. In the two runs of 66 rounds, 25 of 30,302 such scatters raised `NodeUnreachable` later than `T`, the latest after `1.34 T`.
   All but two were in scarce rounds. The record cannot tell whether they waited for the failed node, or for a healthy one that was slow or full.

@@ -13,7 +13,8 @@ import pytest
 ROOT = Path(__file__).resolve().parents[2]
 JOURNAL = sorted(ROOT.glob("journal/**/*.md"))
 # The journal is history, so it may name what has since been removed.
-CURRENT = sorted([*ROOT.glob("*.md"), *ROOT.glob("docs/*.md"), ROOT / "examples/README.md"])
+PAGES = ["*", "docs/*", "examples/*", "tests/sim/*", "tests/fuzz/*", "bench/**/*"]
+CURRENT = sorted(page for pattern in PAGES for page in ROOT.glob(f"{pattern}.md"))
 OPTIONS_OF_OTHER_PROGRAMS = {"--mem", "--memory-limit", "--overlap", "--shm-size", "--temp-dir"}
 OPTIONS_THAT_HAVE_GONE = {"--no-mount", "--writable"}
 

@@ -1,4 +1,4 @@
-"""Holds a record against each promise. docs/fault-test.md gives the rules in words."""
+"""Holds a record against each promise. README.md gives the rules in words."""
 
 import itertools
 import math

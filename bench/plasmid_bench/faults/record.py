@@ -1,4 +1,4 @@
-"""The record: a directory of files with one JSON event a line. See docs/fault-test.md."""
+"""The record: a directory of files with one JSON event a line. See README.md."""
 
 import json
 import os

@@ -1,4 +1,4 @@
-"""Checks the record of one round. See docs/fault-test.md for the rules.
+"""Checks the record of one round. See ../faults/README.md for the rules.
 
 A fault has four times. Only the outer two can justify an error, and only the inner two can demand
 one. Stalls of the machine excuse nothing silently: a finding that they may explain is noisy.
