@@ -41,8 +41,8 @@ def test_the_examples_run_in_order(document, tmp_path):
 
 def test_each_example_of_the_readme_runs_by_itself():
     runs = [run(sys.executable, "-c", block) for block in blocks_of("README.md", "python")]
-    assert [done.returncode for done in runs] == [0, 0, 0], [done.stderr for done in runs]
-    assert [done.stdout for done in runs] == ["4000000 b'ACGT'\n", "1000\n", "8000000.0\n"]
+    assert [done.returncode for done in runs] == [0, 0], [done.stderr for done in runs]
+    assert [done.stdout for done in runs] == ["4000000 b'ACGT'\n", "1000\n"]
 
 
 @pytest.mark.parametrize("document", sorted(having("sh")))
