@@ -109,6 +109,8 @@ class Client {
   virtual bool is_embedded() const = 0;
   // Zero until the first connection, and the same from then on.
   virtual std::uint64_t cluster() const = 0;
+  // The catalog's newest, at the last connection. It refuses a request of a newer kind.
+  virtual std::uint16_t protocol() const = 0;
   // The latest that this node has seen. In a callback: that of the reply or the notice.
   virtual wire::CatalogPosition position() const = 0;
   // Another node has seen this position, so a catalog that lacks it is an old copy.

@@ -68,6 +68,12 @@ std::string Enrolment::name_of(const Address& address) const {
   return member == members_.end() ? address.to_string() : member->second.name;
 }
 
+std::uint16_t Enrolment::oldest_protocol() const {
+  std::uint16_t oldest = client_.protocol();
+  for (const auto& [address, member] : members_) oldest = std::min(oldest, member.protocol);
+  return oldest;
+}
+
 void Enrolment::leave(bool has_drained) {
   has_left_ = true;
   check_at_ = kNever;

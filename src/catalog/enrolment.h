@@ -30,6 +30,8 @@ class Enrolment final : private Follower {
   Obstacle obstacle() const { return obstacle_; }
   // A member's own name, or else the address in digits.
   std::string name_of(const Address& address) const;
+  // The oldest that the catalog, or any member that it records, has for its newest.
+  std::uint16_t oldest_protocol() const;
   // Of the catalog's record, as far as this node has it.
   std::uint32_t version() const { return version_; }
 

@@ -33,7 +33,8 @@ struct History {
 
   std::uint64_t cluster = 0;
   std::uint64_t revision = 0;
-  bool is_outdated = false;  // A node has proved that this is an old copy of the catalog.
+  bool is_outdated = false;   // A node has proved that this is an old copy of the catalog.
+  wire::Protocols writers{};  // Those of the newest release that has written any row.
   std::vector<Epoch> epochs;
   std::vector<std::uint64_t> former_clusters;
 };

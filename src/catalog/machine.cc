@@ -61,6 +61,14 @@ Result<> Machine::load(const Rows& rows) {
     const std::size_t part = static_cast<std::size_t>(table) / kTablesOfPart;
     bool is_known = table == kHead || table == kLists;
     if (is_known) load_history(table, value);
+    if (history_.writers.oldest > wire::kProtocolVersion) {
+      return fail(
+          ErrorCode::kSystem,
+          fmt::format("a much newer Plasmid has written it; run one that speaks protocol {}",
+                      history_.writers.oldest));
+    }
+    // The next release's further parts stay as they are, for its return.
+    if (part > parts_.size() && history_.writers.newest > wire::kProtocolVersion) continue;
     if (part > 0 && part <= parts_.size()) is_known = parts_[part - 1]->load(table, key, value);
     if (is_known && !key.is_damaged() && !value.is_damaged()) continue;
     return fail(ErrorCode::kSystem,
@@ -94,6 +102,8 @@ void Machine::load_history(Table table, FieldReader& value) {
     history_.cluster = value.take<std::uint64_t>();
     history_.revision = value.take<std::uint64_t>();
     history_.is_outdated = value.take<std::uint8_t>() != 0;
+    const auto newest = value.take<std::uint16_t>();
+    history_.writers = std::max(wire::Protocols{}, {newest, value.take<std::uint16_t>()});
   } else {
     history_.epochs = value.take_list<std::vector<History::Epoch>>();
     history_.former_clusters = value.take_list<std::vector<std::uint64_t>>();
@@ -103,7 +113,8 @@ void Machine::load_history(Table table, FieldReader& value) {
 // It takes no revision of its own. Nodes that saw one of an old copy would refuse the latest.
 void Machine::write_head() {
   const std::uint8_t is_outdated = history_.is_outdated ? 1 : 0;
-  const Fields head = Fields().add(history_.cluster).add(history_.revision).add(is_outdated);
+  Fields head = Fields().add(history_.cluster).add(history_.revision).add(is_outdated);
+  head.add(history_.writers.newest).add(history_.writers.oldest);
   round_.batch.rows[text_of(bytes_of(kHead))] = text_of(head.bytes());
 }
 
@@ -192,6 +203,8 @@ void Machine::on_hello(Session& session, const wire::CatalogHello& hello) {
     dismiss(sessions_.at(*older), Cause::kReset);
   session.caller.node = hello.node;
   session.caller.incarnation = hello.incarnation;
+  session.caller.protocols = hello.protocols;
+  protocols_.insert(hello.protocols);
   session.stage = Stage::kWelcomed;
   session.timeout = std::chrono::milliseconds(std::max(hello.timeout_ms, 100U));
   timeouts_.insert(session.timeout);
@@ -218,7 +231,18 @@ Cause Machine::objection_to(const wire::CatalogHello& hello) {
       write_head();
     dismiss_all(Cause::kCatalogOld);
   }
-  return disputer() ? Cause::kCatalogOld : Cause::kNone;
+  if (disputer()) return Cause::kCatalogOld;
+  return would_be_misfit(hello) ? Cause::kWrongVersion : Cause::kNone;
+}
+
+// The catalog speaks to the releases before and after its own, but those cannot speak to each
+// other. A member is never shut out for a newcomer.
+bool Machine::would_be_misfit(const wire::CatalogHello& hello) {
+  const MembersPart::Life* life = members().find(hello.incarnation);
+  if (protocols_.empty() || (life != nullptr && life->fate == wire::LifeFate::kMember))
+    return false;
+  return !hello.protocols.overlap(*protocols_.begin()) ||
+         !hello.protocols.overlap(*protocols_.rbegin());
 }
 
 std::optional<Address> Machine::disputer() const {
@@ -248,8 +272,8 @@ void Machine::on_request(const Call& call, Bytes request) {
   refuse(call, ErrorCode::kInvalidArgument,
          is_too_large ? fmt::format("a request to the catalog may have at most {}",
                                     format_size(wire::kLargestCatalogRequest))
-                      : fmt::format("the catalog does not understand a request of kind {}; run the "
-                                    "same Plasmid as on the nodes",
+                      : fmt::format("the catalog does not understand a request of kind {}; upgrade "
+                                    "it to the nodes' Plasmid",
                                     message ? message->kind : 0));
 }
 
@@ -261,6 +285,7 @@ void Machine::end(Session& session) {
   if (std::exchange(session.stage, Stage::kDismissed) != Stage::kWelcomed) return;
   session.request = {};
   timeouts_.erase(timeouts_.find(session.timeout));
+  protocols_.erase(protocols_.find(session.caller.protocols));
   adopt_timeout();
   by_incarnation_.erase(session.caller.incarnation);
   if (!is_loaded_) return;

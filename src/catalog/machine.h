@@ -101,6 +101,7 @@ class Machine final : public Host {
   Buffer& outbox(SessionId id);
   void on_hello(Session& session, const wire::CatalogHello& hello);
   Cause objection_to(const wire::CatalogHello& hello);
+  bool would_be_misfit(const wire::CatalogHello& hello);
   void on_data(Session& session, const wire::In<wire::CatalogData>& data);
   void on_request(const Call& call, Bytes request);
   void adopt_timeout();
@@ -123,6 +124,7 @@ class Machine final : public Host {
   std::map<SessionId, Session> sessions_;
   Map<std::uint64_t, SessionId> by_incarnation_;  // Those that are welcomed.
   std::multiset<Duration> timeouts_;              // Of the same.
+  std::multiset<wire::Protocols> protocols_;      // Of the same.
   Round round_;
   std::size_t round_bytes_ = 0;
   bool is_stamped_ = false;

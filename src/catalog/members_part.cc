@@ -36,6 +36,7 @@ bool MembersPart::load(Table table, FieldReader& key, FieldReader& value) {
   life.has_drained = value.take<std::uint8_t>();
   life.timeout = Duration(value.take<std::int64_t>());
   life.name = value.take_list<std::string>();
+  life.protocol = value.take<std::uint16_t>();
   if (table != Table::kMembers || life.fate > LifeFate::kRemoved || life.term == 0 ||
       life.changed_at < life.term || changes_.contains(life.changed_at)) {
     return false;
@@ -70,7 +71,8 @@ void MembersPart::set_fate(Life& life, LifeFate fate) {
   Fields row;
   row.add(life.term).add(life.changed_at).add(life.lapses).add(life.rejoins).add(life.address);
   row.add(life.rack).add(life.fate).add(life.has_drained).add(std::int64_t{life.timeout.count()});
-  host_.put(Table::kMembers, Fields().add(life.incarnation), row.add_list(life.name));
+  host_.put(Table::kMembers, Fields().add(life.incarnation),
+            row.add_list(life.name).add(life.protocol));
   has_news_ = true;
   for (const auto& listener : listeners_) listener(life);
 }
@@ -117,11 +119,7 @@ bool MembersPart::handle(const Call& call, const wire::Message& request, const I
       },
   };
   const bool is_handled = wire::MemberRequestKinds::dispatch(request, cases);
-  if (inquiries_.size() > inquiries) {
-    Buffer& kept = inquiries_.back().request;
-    extend(kept, bytes_of(wire::Prefix{request.kind, std::uint32_t(request.body.size())}));
-    extend(kept, request.body);
-  }
+  if (inquiries_.size() > inquiries) wire::append(inquiries_.back().request, request);
   return is_handled;
 }
 
@@ -162,7 +160,8 @@ bool MembersPart::on_join(const Call& call, const wire::In<wire::Join>& join, co
   Life& life = lives_[call.incarnation] = {{.incarnation = call.incarnation,
                                             .rejoins = join.rejoins,
                                             .address = call.node,
-                                            .rack = join.rack},
+                                            .rack = join.rack,
+                                            .protocol = call.protocols.newest},
                                            *name,
                                            timeout};
   set_fate(life, LifeFate::kMember);
@@ -324,9 +323,8 @@ void MembersPart::flush() {
       over.splice(over.end(), inquiries_, std::prev(next));
   }
   for (const Inquiry& inquiry : over) {
-    const Bytes kept = inquiry.request;
-    handle(inquiry.call,
-           {plasmid::load<wire::Prefix>(kept).kind, kept.subspan(sizeof(wire::Prefix))}, &inquiry);
+    Bytes kept = inquiry.request;
+    handle(inquiry.call, wire::take_message(kept).value(), &inquiry);
   }
   if (!std::exchange(has_news_, false)) return;
   tell_followers();

@@ -28,6 +28,7 @@ struct Call {
   wire::Tag tag = 0;
   Address node{};
   std::uint64_t incarnation = 0;
+  wire::Protocols protocols{};  // The caller's. A reply of a newer kind must not be sent.
 };
 
 struct Options {

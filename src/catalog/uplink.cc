@@ -260,6 +260,7 @@ void Uplink::on_welcome(const wire::In<wire::CatalogWelcome>& welcome) {
   if (stage_ != Stage::kAwaitsWelcome) return;
   addresses_.on_welcomed(blamed_ = address_);
   cluster_ = welcome.cluster;
+  protocol_ = welcome.protocol;
   position_ = offered_;
   timeout_ =
       std::min(std::max(Duration(welcome.timeout), kShortestTimeout), context_.settings.timeout);

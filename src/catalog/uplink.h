@@ -47,6 +47,7 @@ class Uplink final : public Client {
   }
   bool is_embedded() const override { return !context_.settings.catalogs; }
   std::uint64_t cluster() const override { return cluster_; }
+  std::uint16_t protocol() const override { return protocol_; }
   wire::CatalogPosition position() const override { return position_; }
   void witness(const wire::CatalogPosition& position) override;
 
@@ -80,6 +81,7 @@ class Uplink final : public Client {
   PeerId link_{};
   Stage stage_ = Stage::kResting;
   Cause refusal_ = Cause::kNone;
+  std::uint16_t protocol_ = wire::kOldestProtocolVersion;
   std::uint64_t cluster_ = 0;
   wire::CatalogPosition position_;
   wire::CatalogPosition witnessed_;  // The latest.

@@ -91,9 +91,9 @@ class KeyWriter {
 std::vector<Result<Keyed>> KeyWriter::run() {
   std::deque<Part> parts;
   for (const KeyWrite& each : writes_) {
-    const std::size_t bytes =
-        wire::Prefix{0, static_cast<std::uint32_t>(sizeof(wire::KeyRecord) + each.key.size())}
-            .message_size();
+    const std::size_t bytes = wire::Prefix{.length = static_cast<std::uint32_t>(
+                                               sizeof(wire::KeyRecord) + each.key.size())}
+                                  .message_size();
     if (parts.empty() || parts.back().bytes + bytes > wire::kMostKeyBytes)
       parts.emplace_back(*session_, results_.size());
     parts.back().unsent.add(std::span(&each.ref, 1));

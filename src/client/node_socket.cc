@@ -71,7 +71,7 @@ Result<> take_greeting(Bytes bytes, const std::string& path, Greeting& greeting)
                 {rejected->items.begin(), rejected->items.end()});
   }
   const auto welcome = message.as<wire::Welcome>();
-  if (!welcome || welcome->version != wire::kProtocolVersion) {
+  if (!welcome || !welcome->protocols.overlap({})) {
     return unreachable(path, explain(Cause::kWrongVersion));
   }
   greeting.welcome = *welcome;

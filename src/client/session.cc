@@ -55,6 +55,8 @@ Session::Session(Greeting greeting, os::Mapping mapping, os::Mapping lock_page,
     outbox_.set_hatch({Hatch::kToNode.of(page), 0});
   }
   const std::lock_guard lock(mutex_);
+  wire::append(outbox(), wire::WorkerHello{});
+  send();
   thread_ = os::thread_without_signals([this] { serve(); });
   thread_id_ = thread_.get_id();
 }
@@ -442,7 +444,8 @@ void Session::on_free_reply(wire::Tag tag, const wire::Message& reply) {
   if (!answer || call == calls_.end()) return;
   Buffer done;
   wire::append(done, wire::Done{answer->call}, std::span(&answer->outcome, 1));
-  call->second->settle(Reply({wire::Done::kKind, Bytes(done).subspan(sizeof(wire::Prefix))}));
+  Bytes encoded = done;
+  call->second->settle(Reply(wire::take_message(encoded).value()));
   calls_.erase(call);
 }
 

@@ -55,6 +55,8 @@ class Session final : private os::ForkObserver {
   bool has_other_shm() const { return greeting_.has_other_shm; }
   bool are_datasets_immutable() const { return greeting_.welcome.are_datasets_immutable != 0; }
   std::int64_t connected_at_ns() const { return connected_at_ns_; }
+  // The node's newest. A kind of message that is newer must not be sent.
+  std::uint16_t protocol() const { return greeting_.welcome.protocols.newest; }
   OwnerId owner() const { return greeting_.welcome.self.owner; }
   Duration timeout() const { return Duration(greeting_.welcome.timeout_ns); }
   std::uint64_t capacity() const { return greeting_.welcome.capacity; }
@@ -208,13 +210,16 @@ class Session final : private os::ForkObserver {
 class Reply {
  public:
   explicit Reply(const wire::Message& message)
-      : kind_(message.kind), body_(message.body.begin(), message.body.end()) {}
+      : body_(message.body.begin(), message.body.end()),
+        kind_(message.kind),
+        growth_(message.growth) {}
 
-  wire::Message message() const { return {kind_, body_}; }
+  wire::Message message() const { return {kind_, body_, nullptr, growth_}; }
 
  private:
-  std::uint32_t kind_;
   Buffer body_;
+  std::uint32_t kind_;
+  std::uint16_t growth_;
 };
 
 // One request to the node, and the wait for its reply. Destroying a call that has had no reply

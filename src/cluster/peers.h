@@ -116,6 +116,9 @@ class Links {
   // Returns once no other thread is writing this peer's payload to the store. Its next read will
   // ask the Receiver again where that belongs.
   virtual void finish_reading(PeerId /*peer*/) {}
+  // The far end's newest protocol, or the oldest possible while there is no connection. A kind of
+  // message that is newer must not be sent.
+  virtual std::uint16_t protocol_of(PeerId /*link*/) const { return wire::kProtocolVersion; }
   // Whether the far end dialed the link's connection, so that its name rests on its own word.
   virtual bool was_accepted(PeerId /*link*/) const { return false; }
   // Whether a peer's dial to this node's name has led here, and that is still proof. See NameProof.

@@ -170,7 +170,9 @@ bool Core::forward_to_owner(PeerId link, const wire::Message& message) {
 
 bool Core::on_worker_message(OwnerId worker, const wire::Message& message) {
   ++work_done_;
-  if (context_.draining && message.kind != wire::Ping::kKind && !is_built_in(worker) &&
+  // A worker that only watches the node, as `plasmid stop` and Dask's do, must not keep it.
+  using Watching = wire::Kinds<wire::WorkerHello, wire::Ping, wire::AskStats, wire::Close>;
+  if (context_.draining && !Watching::include(message) && !is_built_in(worker) &&
       !OwnerPort::takes_from_owner(message)) {
     last_call_ = context_.now;
   }

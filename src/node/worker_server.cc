@@ -93,7 +93,8 @@ void WorkerServer::accept(os::Fd socket) {
 bool WorkerServer::welcome(Connection& connection, os::Fd for_mapping) {
   const Settings& settings = core_.context().settings;
   Buffer& buffer = outbox(connection.id);
-  const wire::Welcome message{wire::kProtocolVersion,
+  const wire::Welcome message{{},
+                              0,
                               {connection.id, settings.self},
                               store_.size,
                               settings.timeout.count(),

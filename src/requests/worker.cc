@@ -66,6 +66,7 @@ bool Worker::on_request(const wire::Message& message) {
   return wire::RequestKinds::dispatch(
       message,
       wire::Cases{
+          [&](const wire::WorkerHello& hello) { protocol_ = hello.protocols.newest; },
           [&](const wire::Ping&) { wire::append(outbox(), wire::Pong{}); },
           [&](const wire::In<wire::Allocate>& allocate) {
             return allocate.items.size() <= wire::kMostObjects &&
@@ -149,6 +150,9 @@ bool Worker::on_job_request(const wire::Message& message) {
                      std::array{wire::Outcome{static_cast<std::uint64_t>(id)}});
       },
       [&](const wire::MakeJob& make) { return start<jobs::MakeCall>(make.tag, make.job); },
+      [&](const wire::In<wire::ResumeJobs>& resume) {
+        for (const JobId job : resume.items) tools_.jobs->ledger().resume(job, id_);
+      },
       [&](const wire::EndJob& end) { return start<jobs::EndCall>(end.tag, end.job); },
       [&](const wire::ListJobs& list) { return start<jobs::ListJobsCall>(list.tag); },
       [&](const wire::ListRefs& list) { return start<jobs::ListRefsCall>(list.tag, list); },

@@ -32,6 +32,8 @@ struct CatalogHello {
   Address node;
   std::uint16_t unused = 0;
   std::uint32_t timeout_ms = 0;
+  Protocols protocols{};
+  std::uint32_t unused_too = 0;
 };
 
 // Also ends a connection, with a refusal. The catalog then ignores it, and the node hangs up.
@@ -42,7 +44,8 @@ struct CatalogWelcome {
   std::uint64_t cluster = 0;
   std::int64_t timeout = 0;  // The catalog's, in nanoseconds.
   Cause refusal{};
-  std::array<std::uint8_t, 7> unused{};
+  std::array<std::uint8_t, 5> unused{};
+  std::uint16_t protocol = kProtocolVersion;
 };
 
 // Items: a part of a request from the node, or of a reply or a notice from the catalog. The parts

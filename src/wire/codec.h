@@ -2,6 +2,9 @@
 //
 // A message is a Prefix, the struct, then any number of its Item type, padded to eight bytes.
 // Decoding checks lengths only; whoever handles a message checks what it says.
+//
+// A struct may gain fields at its end, and still be read by the release before. docs/protocol.md
+// has the rules.
 #pragma once
 
 #include <algorithm>
@@ -19,16 +22,26 @@ namespace plasmid::wire {
 
 static_assert(std::endian::native == std::endian::little);
 
-// Workers of any other version are refused. So are peers, unless the later of the two still speaks
-// the earlier one's.
-inline constexpr std::uint32_t kProtocolVersion = 36;
-inline constexpr std::uint32_t kOldestProtocolVersion = 36;
+inline constexpr std::uint16_t kProtocolVersion = 36;
+inline constexpr std::uint16_t kOldestProtocolVersion = 36;
+
+// The versions that one process speaks.
+struct Protocols {
+  std::uint16_t newest = kProtocolVersion;
+  std::uint16_t oldest = kOldestProtocolVersion;
+
+  bool overlap(const Protocols& other) const {
+    return newest >= other.oldest && other.newest >= oldest;
+  }
+  auto operator<=>(const Protocols&) const = default;
+};
 
 inline constexpr std::size_t kAlignment = 8;
 
 struct Prefix {
-  std::uint32_t kind;
-  std::uint32_t length;  // Of the struct and its items, without padding.
+  std::uint16_t kind = 0;
+  std::uint16_t growth = 0;  // The bytes that the sender's struct has beyond its first size.
+  std::uint32_t length = 0;  // Of the struct and its items, without padding.
 
   std::size_t message_size() const { return sizeof(Prefix) + round_up(length, kAlignment); }
 };
@@ -38,6 +51,13 @@ concept HasItems = requires { typename M::Item; };
 
 template <class M>
 inline constexpr std::size_t kHeadSize = std::is_empty_v<M> ? 0 : sizeof(M);
+
+// A struct that has grown declares the size that it had in the first release with its kind.
+template <class M>
+inline constexpr std::size_t kFirstHeadSize = kHeadSize<M>;
+template <class M>
+  requires requires { M::kFirstSize; }
+inline constexpr std::size_t kFirstHeadSize<M> = M::kFirstSize;
 
 // A received message. Its items point into the bytes that it was read from.
 template <class M>
@@ -51,9 +71,15 @@ struct In<M> : M {
 namespace detail {
 
 template <class M>
-void append(Buffer& out, const M& message, Bytes items) {
+Prefix prefix_of(std::size_t item_bytes) {
   static_assert(std::is_empty_v<M> || (Plain<M> && sizeof(M) % kAlignment == 0));
-  const Prefix prefix{M::kKind, static_cast<std::uint32_t>(kHeadSize<M> + items.size())};
+  return {M::kKind, kHeadSize<M> - kFirstHeadSize<M>,
+          static_cast<std::uint32_t>(kHeadSize<M> + item_bytes)};
+}
+
+template <class M>
+void append(Buffer& out, const M& message, Bytes items) {
+  const Prefix prefix = prefix_of<M>(items.size());
   const std::size_t start = out.size();
   out.resize(start + prefix.message_size());
   std::byte* next = out.data() + start;
@@ -78,10 +104,8 @@ void append(Buffer& out, const M& message, std::span<const typename M::Item> ite
 // Begins a message whose `count` items the caller appends itself.
 template <HasItems M>
 void append_head(Buffer& out, const M& message, std::size_t count) {
-  static_assert(Plain<M> && sizeof(M) % kAlignment == 0 &&
-                sizeof(typename M::Item) % kAlignment == 0);
-  const std::size_t length = sizeof(M) + (count * sizeof(typename M::Item));
-  extend(out, bytes_of(Prefix{M::kKind, static_cast<std::uint32_t>(length)}));
+  static_assert(Plain<M> && sizeof(typename M::Item) % kAlignment == 0);
+  extend(out, bytes_of(detail::prefix_of<M>(count * sizeof(typename M::Item))));
   extend(out, bytes_of(message));
 }
 
@@ -99,13 +123,19 @@ struct Message {
   std::uint32_t kind;
   Bytes body;                    // Aligned to kAlignment.
   Buffer* own_buffer = nullptr;  // If it has one to itself, which its handler may take.
+  std::uint16_t growth = 0;
 
+  // Fields that the sender lacks keep their defaults. Those that only it knows are skipped.
   template <class M>
   std::optional<In<M>> as() const {
-    if (kind != M::kKind || body.size() < kHeadSize<M>) return std::nullopt;
+    const std::size_t head = kFirstHeadSize<M> + growth;
+    if (kind != M::kKind || body.size() < head || growth % kAlignment != 0) return std::nullopt;
     In<M> message{};
-    if constexpr (kHeadSize<M> != 0) static_cast<M&>(message) = load<M>(body);
-    const Bytes rest = body.subspan(kHeadSize<M>);
+    if constexpr (kHeadSize<M> != 0) {
+      void* fields = static_cast<M*>(&message);
+      std::memcpy(fields, body.data(), std::min(head, kHeadSize<M>));
+    }
+    const Bytes rest = body.subspan(head);
     if constexpr (HasItems<M>) {
       using Item = typename M::Item;
       if (rest.size() % sizeof(Item) != 0) return std::nullopt;
@@ -116,6 +146,16 @@ struct Message {
     return message;
   }
 };
+
+// Passes a message on as it came, with any fields that this release does not know.
+inline void append(Buffer& out, const Message& message) {
+  const Prefix prefix{static_cast<std::uint16_t>(message.kind), message.growth,
+                      static_cast<std::uint32_t>(message.body.size())};
+  const std::size_t start = out.size();
+  out.resize(start + prefix.message_size());
+  std::memcpy(out.data() + start, &prefix, sizeof prefix);
+  copy_bytes(message.body, MutableBytes(out).subspan(start + sizeof prefix));
+}
 
 // A message's items, kept beyond its handling. Those of a large message are not copied, since that
 // would stall the node.
@@ -145,7 +185,8 @@ inline std::optional<Message> take_message(Bytes& bytes) {
   if (bytes.size() < sizeof(Prefix)) return std::nullopt;
   const auto prefix = load<Prefix>(bytes);
   if (bytes.size() < prefix.message_size()) return std::nullopt;
-  const Message message{prefix.kind, bytes.subspan(sizeof prefix, prefix.length)};
+  const Message message{prefix.kind, bytes.subspan(sizeof prefix, prefix.length), nullptr,
+                        prefix.growth};
   bytes = bytes.subspan(prefix.message_size());
   return message;
 }

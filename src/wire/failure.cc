@@ -29,7 +29,7 @@ std::string_view explain_catalog(Cause cause) {
              "--init` and `plasmid catalog --dir DIR --listen HOST:PORT`, and give every node "
              "--join HOST:PORT";
     default:
-      return "no cause was given";
+      return cause == Cause::kNone ? "no cause was given" : "a newer Plasmid would say why";
   }
 }
 
@@ -49,7 +49,8 @@ std::string_view explain(Cause cause) {
     case Cause::kWrongSecret:
       return "it has a different secret; give every node the same --secret-file";
     case Cause::kWrongVersion:
-      return "it speaks another protocol version; run the same Plasmid on every node";
+      return "it or its cluster speaks another protocol version; a release of Plasmid works only "
+             "beside the one before it";
     case Cause::kWrongEncryption:
       return "it has the other setting of --encrypt, which is the default only beyond loopback; "
              "give every node --encrypt, or every node --no-encrypt";

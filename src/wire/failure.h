@@ -10,6 +10,7 @@
 
 namespace plasmid {
 
+// A later release may send causes that this one has no name for.
 enum class Cause : std::uint8_t {
   kNone,
   kSilent,

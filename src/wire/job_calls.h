@@ -76,6 +76,13 @@ struct MakeJob {
   JobInfo job;
 };
 
+// Items: jobs that the worker made before its node's restart. From now on they end with this
+// connection. It has no reply.
+struct ResumeJobs {
+  static constexpr std::uint32_t kKind = 249;
+  using Item = JobId;
+};
+
 // Answered by Done with no items, also if the job has ended before. Cancel does not stop it.
 struct EndJob {
   static constexpr std::uint32_t kKind = 241;
@@ -156,7 +163,7 @@ struct ShareNumbers {
   std::uint64_t copies;
 };
 
-using JobCallKinds = Kinds<AskJobId, MakeJob, EndJob, ListJobs, ListRefs, AskShare>;
+using JobCallKinds = Kinds<AskJobId, MakeJob, ResumeJobs, EndJob, ListJobs, ListRefs, AskShare>;
 using JobReplyKinds = Kinds<JobList, RefList, ShareNumbers>;
 
 }  // namespace plasmid::wire

@@ -35,7 +35,7 @@ struct Life {
   Rack rack{};
   LifeFate fate{};
   std::uint8_t has_drained = 0;  // It left, and all that it held was saved on others.
-  std::array<std::uint8_t, 2> unused{};
+  std::uint16_t protocol = 0;    // Its newest.
 
   bool has_ended() const { return fate >= LifeFate::kLeft; }
   std::uint64_t in_view() const { return incarnation - rejoins; }

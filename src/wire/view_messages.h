@@ -2,6 +2,7 @@
 // docs/membership.md has the rules.
 #pragma once
 
+#include <array>
 #include <cstdint>
 
 #include "plasmid/address.h"
@@ -33,7 +34,8 @@ struct MemberRecord {
   std::uint8_t accusers = 0;  // A bit for each ring whose observer finds it silent.
   std::uint8_t room = 0;      // The number of bits in its count of free bytes.
   std::uint8_t flags = 0;
-  std::uint8_t unused = 0;
+  // For a later release's members to fill in. Others pass it on, or their digests would differ.
+  std::array<std::uint8_t, 9> spare{};
 
   bool has(std::uint8_t flag) const { return (flags & flag) != 0; }
   bool is_retired() const { return lapses % 2 == 1; }

@@ -30,7 +30,8 @@ enum class Standing : char { kUp = 'u', kDraining = 'r', kDown = 'd', kGone = 'g
 struct Welcome {
   static constexpr std::uint32_t kKind = 64;
   using Item = char;
-  std::uint64_t version;
+  Protocols protocols;  // The worker hangs up unless it speaks one of them.
+  std::uint32_t unused;
   Route self;
   std::uint64_t file_size;
   std::int64_t timeout_ns;
@@ -40,6 +41,13 @@ struct Welcome {
   // any time. It must see each taken before it promises anything, and else Throttle and try again.
   std::uint32_t must_confirm_pushes;
   std::uint32_t are_datasets_immutable;
+};
+
+// The worker's first message. It has no reply.
+struct WorkerHello {
+  static constexpr std::uint32_t kKind = 63;
+  Protocols protocols{};
+  std::uint32_t unused = 0;
 };
 
 // Comes unasked when the members or their states have changed. Items: as in Welcome.
@@ -399,9 +407,9 @@ struct Overview {
 
 // In a worker's Locate, Free, Replicate and AskCensus, the route names the owner's node.
 using RequestKinds =
-    Kinds<Ping, Put, Scatter, Allocate, Seal, Get, Release, Push, Cancel, Sync, AskPresence, Close,
-          Audit, Locate, Free, Stream, Next, NextFailures, Widen, Return, Adopt, Throttle, Verify,
-          Check, Renew, GetRange, ReadSpilled>;
+    Kinds<WorkerHello, Ping, Put, Scatter, Allocate, Seal, Get, Release, Push, Cancel, Sync,
+          AskPresence, Close, Audit, Locate, Free, Stream, Next, NextFailures, Widen, Return, Adopt,
+          Throttle, Verify, Check, Renew, GetRange, ReadSpilled>;
 using RepairRequestKinds = Kinds<Place, Replicate, AskCensus, Drain>;
 using ReplyKinds = Kinds<Done, Got, Streamed, Rejected, Holders, Census, Stats, Overview, Presence,
                          Undrained, Owners, SpilledBlock>;

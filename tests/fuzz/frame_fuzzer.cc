@@ -51,7 +51,7 @@ Buffer make_body(Input& input, FrameHeader& header, std::size_t& payload) {
     payload += piece.payload_size();
   }
   for (std::size_t left = input.below(3); left > 0; --left) {
-    const wire::Prefix prefix{static_cast<std::uint32_t>(input.below(256)),
+    const wire::Prefix prefix{static_cast<std::uint16_t>(input.below(256)), 0,
                               static_cast<std::uint32_t>(input.below(100))};
     extend(body, bytes_of(prefix));
     body.resize(body.size() + prefix.message_size() - sizeof prefix, std::byte{7});

@@ -27,7 +27,8 @@ void check_decoding(const wire::Message& message) {
   wire::AllKinds::dispatch(message, [&](const auto& decoded) {
     Buffer encoded;
     wire::append(encoded, decoded);
-    check(std::ranges::equal(message_in(encoded).body, message.body), "decoding loses nothing");
+    check(message.growth != 0 || std::ranges::equal(message_in(encoded).body, message.body),
+          "decoding loses nothing");
   });
   if (const auto got = message.as<wire::Got>(); got && !got->items.empty()) {
     check(!describe(got->items.front().failure, {}).message.empty(), "any failure has words");

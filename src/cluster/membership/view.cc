@@ -14,7 +14,7 @@ std::uint64_t hash_of(const Address& address) { return checksum_of(bytes_of(addr
 // After the first three, any total order would do.
 auto rank_of(const Record& record) {
   return std::tuple(record.term, record.lapses, record.counter, record.incarnation,
-                    record.flags & ~Record::kDown, record.rack, record.room);
+                    record.flags & ~Record::kDown, record.rack, record.room, record.spare);
 }
 
 }  // namespace
@@ -53,7 +53,6 @@ Member& View::member_at(const Address& address) {
 // the other side of a partition has concluded.
 View::News View::merge(Record record) {
   record.accusers &= (1U << kRings) - 1;
-  record.unused = 0;
   last_stamp_ = std::max(last_stamp_, record.stamp);
   if (record.has(Record::kGone)) return bury(record);
   if (is_gone(record.address, record.incarnation)) return News::kNone;

@@ -43,6 +43,8 @@ class Link final : public ListHook<Link>, private os::Poller::Handler {
   const wire::Key& key() const { return connection_->handshake().key(); }
   // See Handshake::peer_term(). REQUIRES: is_attached()
   std::uint32_t term() const { return connection_->handshake().peer_term(); }
+  // The peer's newest. REQUIRES: is_attached()
+  std::uint16_t protocol() const { return connection_->handshake().peer_version(); }
 
   // This node dialed, and has yet to see the peer use the connection. True only once.
   bool take_unanswered_dial() { return std::exchange(unanswered_dial_, false); }

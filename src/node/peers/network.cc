@@ -90,6 +90,13 @@ void Network::finish_reading(PeerId peer) {
   if (Link* link = find_stable(links_, peer)) link->finish_reading();
 }
 
+std::uint16_t Network::protocol_of(PeerId link) const {
+  if (link == kSelf) return wire::kProtocolVersion;
+  const Link* found = find_stable(links_, link);
+  return found != nullptr && found->is_attached() ? found->protocol()
+                                                  : wire::kOldestProtocolVersion;
+}
+
 bool Network::was_accepted(PeerId peer) const {
   const Link* link = find_stable(links_, peer);
   return link != nullptr && link->was_accepted();

@@ -7,7 +7,7 @@
 #include <array>
 #include <nlohmann/json.hpp>
 
-#include "catalog/client.h"
+#include "catalog/enrolment.h"
 #include "os/process.h"
 #include "ownership/holder/shares.h"
 
@@ -183,6 +183,7 @@ constexpr std::array kMetrics{
     Metric{"dataset_bytes", "Memory of the store that datasets take."},
     Metric{"dataset_read_bytes", "Read from master copies by this node's workers.", kCounter},
     Metric{"workers", "Connected workers."},
+    Metric{"oldest_protocol", "The oldest in use by the catalog, a member, or a worker here."},
     Metric{"encrypts", "1 if the node's traffic with other nodes is encrypted."},
     Metric{"members", "Nodes in this one's view that have not left, itself included."},
     Metric{"members_up", "Members that are neither down nor draining."},
@@ -229,6 +230,15 @@ void count_members(const membership::Membership& cluster, Snapshot& snapshot) {
        {"members_down", in[State::kDown]}});
 }
 
+std::uint16_t oldest_protocol(const Core& core) {
+  std::uint16_t oldest = core.enrolment().oldest_protocol();
+  for (const auto& [id, worker] : core.workers()) {
+    if (!core.is_built_in(id) && !core.transfer().roster().shares().is_share(id))
+      oldest = std::min(oldest, worker->protocol());
+  }
+  return oldest;
+}
+
 std::string heading(std::string_view name, std::string_view help, std::string_view type = "gauge") {
   return fmt::format("# HELP plasmid_{0} {1}\n# TYPE plasmid_{0} {2}\nplasmid_{0}", name, help,
                      type);
@@ -253,6 +263,7 @@ Snapshot take_snapshot(const Core& core) {
         core.catalog().is_connected() ? "another node has the name" : explain(why.cause));
   }
 
+  snapshot.stats.emplace_back("oldest_protocol", oldest_protocol(core));
   snapshot.stats.emplace_back("waiting_calls", snapshot.waits.size());
   snapshot.stats.emplace_back("late_peers", snapshot.late_peers.size());
   keep_largest(snapshot.workers, kMostWorkers, &Snapshot::Worker::pinned_bytes);

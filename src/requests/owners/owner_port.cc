@@ -104,11 +104,11 @@ bool OwnerPort::from_owner(const wire::Message& message) {
     return true;
   }
   if (sizeof(wire::Prefix) + message.body.size() > wire::kMostMessageBytesInFrame) return false;
-  return wire::FromOwnerKinds::dispatch(message, [&](const auto& decoded) {
-    if (decoded.route.owner != id_) return false;
-    peers.send(link_for(peers.id_of(decoded.route.node), message), decoded);
-    return true;
-  });
+  if (!wire::FromOwnerKinds::dispatch(message, [](const auto& /*decoded*/) {})) return false;
+  const auto route = load<wire::Route>(message.body);
+  if (route.owner != id_) return false;
+  peers.send(link_for(peers.id_of(route.node), message), message);
+  return true;
 }
 
 void OwnerPort::set_lacking(const wire::Lacking& lacking) {
@@ -152,15 +152,19 @@ bool OwnerPort::to_owner(PeerId link, const wire::Message& message) {
   const bool needs_roster =
       wire::Kinds<wire::Replicate, wire::Leaving, wire::Report>::include(message);
   if (needs_roster && !std::exchange(has_roster_, true)) on_new_roster();
-  return wire::ToOwnerKinds::dispatch(message, [&](auto decoded) {
-    if constexpr (requires { decoded.items; }) {
-      if (decoded.items.size() > wire::kMostItems) return false;
-    }
-    decoded.route.node = tools_.transfer.peers().address(peer);
-    wire::append(inbox(), decoded);
-    if (message.kind == wire::Lookup::kKind) lookups_.push_back(link);
-    return true;
+  const bool is_sound = wire::ToOwnerKinds::dispatch(message, [](const auto& decoded) {
+    if constexpr (requires { decoded.items; }) return decoded.items.size() <= wire::kMostItems;
   });
+  if (!is_sound) return false;
+  // Its own bytes are passed on, since both ends may know fields that this node does not.
+  auto route = load<wire::Route>(message.body);
+  route.node = tools_.transfer.peers().address(peer);
+  Buffer& unread = inbox();
+  const std::size_t route_at = unread.size() + sizeof(wire::Prefix);
+  wire::append(unread, message);
+  copy_bytes(bytes_of(route), MutableBytes(unread).subspan(route_at));
+  if (message.kind == wire::Lookup::kKind) lookups_.push_back(link);
+  return true;
 }
 
 void OwnerPort::add_holder(PeerId peer) {

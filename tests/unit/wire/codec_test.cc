@@ -38,6 +38,51 @@ TEST(Codec, ABodyOfTheWrongLengthDoesNotDecode) {
   EXPECT_FALSE((Message{Have::kKind, body(sizeof(Have) + 7)}.as<Have>()));
 }
 
+// As the next release might have them.
+struct GrownNodes {
+  static constexpr std::uint32_t kKind = Nodes::kKind;
+  static constexpr std::size_t kFirstSize = sizeof(Nodes);
+  using Item = Address;
+  Tag tag;
+  std::uint64_t further = 7;
+};
+
+struct GrownPing {
+  static constexpr std::uint32_t kKind = Ping::kKind;
+  static constexpr std::size_t kFirstSize = 0;
+  std::uint64_t further = 7;
+};
+
+TEST(Codec, AFieldThatOnlyTheSenderKnowsIsSkipped) {
+  const Buffer bytes = encoded(GrownNodes{9, 1}, {node(1), node(2)});
+  const auto nodes = first_in(bytes).as<Nodes>().value();
+  EXPECT_EQ(nodes.tag, 9);
+  EXPECT_THAT(nodes.items, ElementsAre(node(1), node(2)));
+  EXPECT_TRUE(first_in(encoded(GrownPing{1})).as<Ping>());
+}
+
+TEST(Codec, AFieldThatTheSenderLacksKeepsItsDefault) {
+  const Buffer bytes = encoded(Nodes{9}, {node(1)});
+  const auto nodes = first_in(bytes).as<GrownNodes>().value();
+  EXPECT_EQ(nodes.tag, 9);
+  EXPECT_EQ(nodes.further, 7);
+  EXPECT_THAT(nodes.items, ElementsAre(node(1)));
+  EXPECT_EQ(first_in(encoded(Ping{})).as<GrownPing>().value().further, 7);
+}
+
+TEST(Codec, AMessageThatIsPassedOnKeepsItsUnknownFields) {
+  const Buffer bytes = encoded(GrownNodes{9, 1}, {node(1)});
+  Buffer passed;
+  append(passed, first_in(bytes));
+  EXPECT_EQ(passed, bytes);
+}
+
+TEST(Codec, AGrowthBeyondTheBodyOrOutOfAlignmentDoesNotDecode) {
+  const Buffer zeros(sizeof(Have) + 20);
+  EXPECT_FALSE((Message{Have::kKind, zeros, nullptr, 24}.as<Have>()));
+  EXPECT_FALSE((Message{Have::kKind, zeros, nullptr, 4}.as<Have>()));
+}
+
 TEST(Codec, DispatchFailsForAnotherKindOrAHandlerThatRefuses) {
   const Cases handle{[](const Ping&) {}, [](const Ack& ack) { return ack.pieces > 0; }};
   using Accepted = Kinds<Ping, Ack>;
@@ -65,7 +110,7 @@ TEST(Inbox, JoinsAMessageThatIsLargerThanItsBuffer) {
 
 TEST(Inbox, RefusesAMessageThatIsTooLargeBeforeItHasArrived) {
   Inbox inbox(kMiB);
-  std::ranges::copy(bytes_of(Prefix{Get::kKind, kMiB + 1}), inbox.room().begin());
+  std::ranges::copy(bytes_of(Prefix{Get::kKind, 0, kMiB + 1}), inbox.room().begin());
   EXPECT_FALSE(inbox.receive(sizeof(Prefix), [](const Message&) { return true; }));
 }
 

@@ -60,7 +60,7 @@ const Table kOfNodes{
     {201, {8, 0}},   // Heartbeat
     {202, {24, 0}},  // HeartbeatAck
     {203, {0, 8}},   // Digests
-    {204, {0, 48}},  // Gossip
+    {204, {0, 56}},  // Gossip
 };
 
 const Table kOfOwners{
@@ -116,6 +116,7 @@ const Table kOfOwners{
 };
 
 const Table kOfWorkers{
+    {63, {8, 0}},      // WorkerHello
     {64, {80, 1}},     // Welcome
     {65, {48, 8}},     // Allocate
     {66, {8, 72}},     // Seal
@@ -159,6 +160,7 @@ const Table kOfWorkers{
     {245, {864, 72}},  // RefList
     {246, {32, 0}},    // AskShare
     {247, {32, 0}},    // ShareNumbers
+    {249, {0, 8}},     // ResumeJobs
     {248, {8, 0}},     // AskJobId
     {90, {16, 16}},    // Paged
     {420, {16, 0}},    // Stop
@@ -203,7 +205,7 @@ const Table kOfJobs{
 };
 
 const Table kOfCatalog{
-    {400, {56, 0}},   // CatalogHello
+    {400, {64, 0}},   // CatalogHello
     {401, {24, 18}},  // CatalogWelcome
     {402, {16, 1}},   // CatalogData
     {403, {8, 0}},    // CatalogCancel
