@@ -9,6 +9,7 @@ import sys
 import threading
 import time
 import traceback
+import zlib
 from pathlib import Path
 
 import plasmid
@@ -121,10 +122,22 @@ class Driver:
             self.rng.choice(self.hosts).caller.get(parsed(entry), "get_many")
         for entry in board.all("lasting_job"):
             self.rng.choice(self.hosts).caller.refs(*unpickled(entry)[0], accept=True)
+        for entry in board.all("keyed_job"):
+            self.audit_keys(self.rng.choice(self.hosts).caller, *unpickled(entry)[0])
         for ((label, name),) in itertools.chain(*map(board.all, DATASET_KINDS)):
             dataset, _ = self.rng.choice(self.hosts).caller.open("dataset_open", name, label)
             if dataset:
                 dataset.close()
+
+    @staticmethod
+    def audit_keys(caller, label, job):
+        found = {}
+        with caller.call("key_list", job=label, prefix="") as result:
+            found = caller.store.keys(job)
+            result["table"] = [[name, hash(ref)] for name, ref in found.items()]
+        for ref in found.values():
+            with caller.call("key_get", job=label, ref=hash(ref)) as result:
+                result["crc"] = zlib.crc32(caller.store.get(ref))
 
     def empty_stores(self):
         """Half of the workers free their objects and stay, and the others close. The driver frees

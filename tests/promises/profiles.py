@@ -79,6 +79,24 @@ RETRIES = {
     "fault_gap": 0.8,
     "brief_visits": True,
 }
+ONE_RACK = {
+    "faults": {
+        "lose_rack": 2,
+        "kill_rack": 1,
+        "terminate_rack": 1,
+        "lose_power": 2,
+        "freeze_node": 2,
+        "cut_host": 2,
+        "resets": 1,
+    },
+    "hosts": 7,
+    "workers": 1,
+    "racks": 3,
+    "one_rack": True,
+    "encrypt": True,
+    "fault_gap": 1.0,
+    "brief_visits": True,
+}
 
 PROFILES = {
     "calm": {"traffic": OBJECTS + DATASETS, "faults": {}, "racks": 3},
@@ -241,25 +259,7 @@ PROFILES = {
         "fault_gap": 4.0,
         "brief_visits": True,
     },
-    "defaults": {
-        "traffic": [*ONLY_JOBS, "scatter_arguments"],
-        "faults": {
-            "lose_rack": 2,
-            "kill_rack": 1,
-            "terminate_rack": 1,
-            "lose_power": 2,
-            "freeze_node": 2,
-            "cut_host": 2,
-            "resets": 1,
-        },
-        "hosts": 7,
-        "workers": 1,
-        "racks": 3,
-        "one_rack": True,
-        "encrypt": True,
-        "fault_gap": 1.0,
-        "brief_visits": True,
-    },
+    "defaults": {"traffic": [*ONLY_JOBS, "scatter_arguments"], **ONE_RACK},
     # No node ends undrained, so nothing excuses a loss.
     "rolling": {
         "traffic": [*AMONG_JOBS, "put_datasets", "open_datasets", "archive_dataset"],
@@ -313,6 +313,7 @@ PROFILES = {
     },
     "keys": {"traffic": KEYS, **RETRIES},
     "shuffles": {"traffic": SHUFFLES, **RETRIES},
+    "spilled_keys": {"traffic": KEYS + SHUFFLES, **ONE_RACK, "store": 16 * MIB, "spill": True},
     # No node fails, and the loss of one of the catalog's three machines excuses no error.
     "etcd": {
         "traffic": [*AMONG_JOBS, "push", *DATASETS],

@@ -102,12 +102,12 @@ class KeyRules(Verdict):
             self.expect("key_bytes", differs if error else crcs == {crc}, text, call)
 
     def write_error(self, call, error):
-        """Any other node may be the home of a key's object or of a pack."""
-        h = self.h
+        """Like any put into a job, it passes over nodes for as long as enough are left."""
+        call.copies = self.h.jobs[call.job].made.copies
+        homes = [host for host in self.h.hosts if not self.h.seems_dead(call, host)]
         if error != "NodeUnreachable" or not (
             self.blames_the_catalog(call)
-            or any(h.draining(host, call.start, call.end) for host in h.hosts)
-            or any(h.seems_dead(call, b, a=a) for a in h.hosts for b in h.hosts)
+            or not all(self.enough_nodes(call, home) for home in {call.host, *homes})
         ):
             self.usual_error(call, error)
 
@@ -158,7 +158,13 @@ class KeyRules(Verdict):
         self.caused("lost_cause", not why, text, call, tag="key")
 
     def shuffle(self, call):
-        self.catalog_call(call)
+        """It asks the catalog, and then gets the layout. That get has a timeout of its own."""
+        away = touching(self.h.catalog_silence(call.host), call.start, call.end)
+        if call.error or not away:
+            return self.catalog_call(call)
+        self.catalog_in_time(call)
+        onset = max(self.last_onset(call, call.end, self.h.hosts), min(away[-1][1], call.end))
+        self.in_time("end_in_time", call, call.end, onset, "a member")
 
     @functools.cached_property
     def winners(self) -> dict:
@@ -207,8 +213,10 @@ class KeyRules(Verdict):
             if call.rerun and self.settled(call):
                 holds = set(call.rerun).isdisjoint(call.producers or [])
                 self.expect("rerun_mends", holds, "a producer is lost after its rerun", call)
-        elif call.error == "Timeout" and self.settled(call):
+        elif call.error == "Timeout":
+            self.expect("timeout_cause", call.end - call.start >= call.timeout, "too early", call)
             done = [any(w.won and w.end < call.start for w in writes(p)) for p in range(PRODUCERS)]
-            self.caused("timeout_cause", not all(done), "all its producers had written", call)
-        elif call.error != "Timeout":
-            self.write_error(call, call.error)
+            if self.settled(call):
+                self.caused("timeout_cause", not all(done), "all its producers had written", call)
+        elif not self.blames_the_catalog(call):
+            self.usual_error(call, call.error)

@@ -107,7 +107,7 @@ class MakingRules(Verdict):
             idle <= (silent + 1) * self.T,
             text,
             call,
-            stall=idle - silent * self.T,
+            stall=idle - (silent + 0.5) * self.T,
         )
 
     def scatter_in_time(self, call, homes):

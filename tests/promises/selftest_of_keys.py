@@ -59,7 +59,20 @@ def lost_again(s, bad):
     call(s, "shuffle_read", 31, name="s", error="ObjectLost", producers=[0], rerun=[1 - bad])
 
 
+def refused_beside_a_death(s, bad):
+    for host in (1,) if bad else (0, 1, 3):
+        die(s, host, 16, 30)
+    put(s, 20, ref=None, error="NodeUnreachable")
+
+
+def read_refused(s, bad):
+    die(s, 1 if bad else 2, 20, 30)
+    call(s, "shuffle_read", 20, name="s", error="NodeUnreachable")
+
+
 KEY_CASES = [
+    ("unreachable_cause", refused_beside_a_death),
+    ("unreachable_cause", read_refused),
     ("key_order", missed),
     ("key_order", back_after_a_free),
     ("key_bytes", other_bytes),
