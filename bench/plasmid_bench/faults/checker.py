@@ -15,6 +15,8 @@ from plasmid_bench.faults.verdict import Promise, Verdict
 
 _TIME_TO_EMPTY = 4  # In timeouts.
 
+_STALL_MEMORY = 10  # Seconds for which a node that has stalled is passed over.
+
 
 def check(events: Iterable[dict]) -> Verdict:
     return _Checker(History(events)).run()
@@ -65,7 +67,7 @@ class _Checker:
                 thing = self._history.objects[name]
                 self._check_not_drained(call, thing)
                 if thing.home != call.to[position]:
-                    self._judge(Promise.HOME, thing.is_detached, call, "it passed over a node")
+                    self._check_passing_over(call, thing, call.to[position])
         if call.verb == "locate" and not call.said:
             self._check_copies(call)
         if call.verb == "look" and not call.said:
@@ -119,6 +121,14 @@ class _Checker:
         )
         if not may_be_gone and (was_silent or not is_here):
             self._judge(Promise.HOME, is_here, call, f"saw {call.results} of {call.names}")
+
+    def _check_passing_over(self, call: Call, thing: Object, named: int) -> None:
+        since, outages = call.start - _STALL_MEMORY - self._timeout, self._outages
+        has_cause = outages.had(named, DRAINS, since, call.end) or any(
+            outages.of_node(None, host).maybe_or_stalled.touching(since, call.end)
+            for host in (call.host, named)
+        )
+        self._judge(Promise.HOME, thing.is_detached and has_cause, call, "it passed over a node")
 
     def _check_not_drained(self, call: Call, thing: Object) -> None:
         """A draining node passes on the objects that outlive it."""

@@ -109,6 +109,12 @@ def a_scatter_that_passes_over_a_node(record, detached):
     record.save("c", at=10, detached=detached, homes=[READER])
 
 
+@story(Promise.HOME, HOME, OTHER)
+def a_jobs_scatter_that_passes_over_a_sound_node(record, frozen):
+    record.fault("freeze node", frozen, 29, 31)
+    record.save("c", at=30, detached=True, homes=[READER])
+
+
 @story(Promise.QUOTA, QUOTA_BYTES, QUOTA_BYTES + 1)
 def a_byte_over_the_quota(record, size):
     record.save("c", size=size, home=OWNER, tags=[None])
