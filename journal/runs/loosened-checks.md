@@ -41,3 +41,31 @@ We tried no new fix for any of these.
 | A reader that reaches no node which knows of a free may get `ObjectLost` | It cannot know better. The excuse has been narrowed to just such readers |
 | The simulator's shortage of room lasts half a timeout, and not an instant | A node asks the members before it drops an orphan, and a real call waits too. The checks that a job in use keeps its objects are harder for it |
 | A listing has `T/4` after a thaw | Members that have thawed must catch up before they answer. The list still ends `0.75 T` after its start |
+
+## The checks that changed with keys, credit and forwarded copies
+2027-01-10. An independent tester (a model) read the changed lines of the tests between d7385501 and 7203773b, which nobody had checked.
+
+| Change | Verdict |
+|---|---|
+| Simulator: a copy that a mend has adopted may vanish | **Looser:** that went for primaries too, so one that was demoted too soon and dropped in the same round passed. Tightened: it must have stand-ins, like any other |
+| Simulator: an object that was put for a key counts as freed until its key names it | As strict. From the key's answer on it has all checks, and a loser must go |
+| Simulator: pieces without a grant | As strict. They spend credit, which the receiver is charged for from when it gives it |
+| Simulator: a copied piece is compared when it is written, and a slice with its part of the block | As strict. Those bytes cannot change later |
+| Simulator: a scatter may pass over a home, also a removed one | Follows the design. It needs a job and a fault of that home or path, and the ref's own home must have the object |
+| Simulator: `InvalidArgument` for a made-up name or job, and errors of a node that has not joined | As strict. Each is for a new error, in just its case |
+| Simulator: a made job's put whose node dies may leave objects until the job ends | **Looser,** as the manual is. It is [an open bug](../bugs/datasets-put-whose-node-dies-at-its-end.md). The standing job keeps the old check |
+| The fault checker takes the home from `ref.home` | **Looser:** a detached scatter could pass over any node for no reason. Tightened: that node or the caller's must lately have had a fault or a stall |
+| Promise check: the errors of keyed puts and shuffles | **Looser** than for other puts: any one silent or draining node excused `NodeUnreachable`, even for a read. Tightened to the rule for other puts, and reads have no such excuse. A read's early `Timeout` counts too, and all keys are now read at the end |
+| Promise check: `home_named`, lists in a storm, puts after an end, the catalog's return no longer restarts a deadline | Stricter |
+| The same, for `store.shuffle` that succeeds | **Wrong:** it asks the catalog and then gets the layout, whose only holder may be silent. Such a call now has `T` from the catalog's return. One that raises keeps the strict rule |
+| Promise check: the loss of one of etcd's machines | As strict. It excuses nothing unless the node is also cut off |
+| The catalog's requests may grow by 2.5 a second | As strict as it can be: the old bound limited the test's duration. A request for each 500 objects still fails it, unless the run takes 8 s |
+| Idle things are counted beside 8 peers, and not 40 | As strict. The bound on the slope is the same, and peers have their own comparison, of 200 with 1,200 |
+| Two long streams lose a raw limit of `2 T` (be04f2cf) | As strict. The limit of `T`, net of waits for a core, stays |
+
+Two checks of the simulator were wrong, and were narrowed. Each has failed fewer than one seed in 1,000.
+
+| Check | Why it was wrong | Now |
+|---|---|---|
+| No copy of an orphan is left after a shortage of room (seed 18000000939) | The stores only claim to be short, so they take the steward's repairs, which can stay one tick ahead of the drops | No copy is left that was there two ticks before the shortage ended |
+| A get finds any copy that is in reach (17000002446, 17000002916) | The only holder had been retired, and its cut had ended milliseconds before. No view has such a node | A holder that was cut from the reader and the catalog for `--retire-after` has `T/2` to join again |

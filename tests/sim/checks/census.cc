@@ -44,9 +44,9 @@ void Census::check_bytes(const Presence& presence, Bytes stored) {
 void Census::on_vanished(Presence& presence) {
   const Object& object = presence.object;
   presence.stays.back().end = run_.now();
-  // A copy with no room of its own goes as soon as it is cache. judge_proof() sees to primaries.
+  // A copy with no room of its own goes as soon as it is cache.
   const bool may_be_evicted =
-      presence.is_adopted || (!presence.is_primary && !run_.scenario.is_roomy());
+      !presence.is_primary && (presence.is_adopted || !run_.scenario.is_roomy());
   // An owner that is back may take a timeout to be heard from.
   const Duration slack = run_.scenario.timeout;
   const Duration silence =

@@ -48,11 +48,20 @@ void JobChecks::judge_loss(const Call& call, const Call::Item& item, const Failu
 // It need not be the same copy all the time: a drain may move it, or a reader's may outlast it.
 bool JobChecks::was_in_reach_throughout(const Call& call, const Call::Item& item) const {
   const Time since = std::max(call.verify_start, call.start - run_.scenario.tick());
+  // Nobody knows of a retired member until it has joined again (12j).
+  const auto is_retired = [&](NodeId node) {
+    const Path to_catalog{node, run_.scenario.catalog()};
+    const Time lately = call.start - (run_.scenario.timeout / 2);
+    return std::min(outages_.longest_break({item.reader, node}, lately, call.start),
+                    outages_.longest_break(to_catalog, lately, call.start)) >=
+           run_.scenario.retire_after;
+  };
   std::vector<Presence::Stay> stays;
   for (const auto& [node, holder] : item.object.presences) {
     for (const Presence::Stay& stay : holder.stays) {
       const Duration away = outages_.longest_break({item.reader, node}, since, stay.end);
-      if (!holder.was_damaged && away < run_.scenario.timeout / 2) stays.push_back(stay);
+      if (!holder.was_damaged && away < run_.scenario.timeout / 2 && !is_retired(node))
+        stays.push_back(stay);
     }
   }
   std::ranges::sort(stays, {}, &Presence::Stay::begin);

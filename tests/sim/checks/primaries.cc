@@ -101,7 +101,8 @@ void Primaries::follow_handover(Presence& presence, const Copy* copy) {
   if (is_there && copy->primary) return;
   presence.primary_until = std::min(presence.primary_until, run_.now());
   if (presence.is_leaving) return;
-  const bool may_be_evicted = !run_.scenario.is_roomy() && has_stand_ins(presence);
+  const bool may_be_evicted =
+      (presence.is_adopted || !run_.scenario.is_roomy()) && has_stand_ins(presence);
   if (presence.was_damaged || !(is_there || may_be_evicted)) {
     presence.primary_lost = run_.now();
     return;
