@@ -18,11 +18,15 @@ from plasmid_bench.job.workload import DRIVER, Job, Workload
 from plasmid_bench.mailbox import Mailbox
 from plasmid_bench.network import Loopback, Network
 from plasmid_bench.report import BenchError, describe_size, progress
+from plasmid_bench.timeline import Timeline
 from plasmid_bench.workers import Worker, answers, ask_all, sleep_until, start_together
 
 PHASES = ("index_held", "scatters_done", "refs_received", "gathers_done")
 
 _IDLE_BYTES, _IDLE_SECONDS = 100_000, 0.25  # A link that carries less has only heartbeats.
+
+_STAGED_BY_A_CALL = 32 << 20  # More than a scatter to several nodes stages ahead.
+_BUSIEST_OVER_MEAN = 1.25  # Of the further copies on a node.
 
 Figures = dict[str, float | None]
 
@@ -38,19 +42,20 @@ class Crew:
 
 
 def store_sizes(workload: Workload, batch: int) -> list[int]:
-    """Stores that fit each node's part, since many nodes of the real size would fit no machine."""
-    produced, sizes = workload.produced_bytes(), workload.jobs[0].size
-    largest_batch = (
-        batch * workload.profile.jobs * workload.profile.workers * sizes.sum() / max(len(sizes), 1)
-    )
-    # A scatter stages through a quarter of the store at most. At the real size a whole batch fits.
-    staged = 4 * np.minimum(produced, largest_batch)
-    profile = workload.profile
-    # Any node may get twice its part of the arguments' further copies, and any one of the index.
-    further = ((profile.job_copies or 1) - 1) * 2 * sizes.sum() * profile.jobs / profile.nodes
-    if (profile.job_copies or 1) > 1:
-        further += profile.index_bytes * np.isin(np.arange(profile.nodes), profile.producers)
-    return [store_for(int(size)) for size in workload.stored_bytes() + staged + further]
+    """Stores that just fit the job, since many nodes of the real size would fit no machine.
+
+    All are alike, and keep a quarter free. A smaller or fuller one would decline further copies,
+    which would then collect on the producers, instead of spreading as the wire limit assumes.
+    """
+    profile, sizes = workload.profile, workload.jobs[0].size
+    call = min(batch * sizes.sum() / max(len(sizes), 1), _STAGED_BY_A_CALL)
+    staged = min(workload.produced_bytes().max(), call * profile.jobs * profile.workers)
+    kept = workload.stored_bytes().max()
+    if further := (profile.job_copies or 1) - 1:
+        share = further * sizes.sum() * profile.jobs / profile.nodes
+        kept = (kept + _BUSIEST_OVER_MEAN * share) * 4 / 3
+    # A scatter stages through a quarter of the store at most.
+    return [store_for(int(max(kept, 4 * staged)))] * profile.nodes
 
 
 def measure(
@@ -84,20 +89,40 @@ def measure(
         victims = [victim for crew in crews for victim in crew.victims]
         progress("  the clock runs")
         meter = wire.Meter(network, workload.demands(), profile.nodes)
-        with machine.Sampler(machine.available_memory, 0.1) as memory:
-            phases, cpu = _run_clock(cluster, tasks + producers, victims, strike)
+        with (
+            machine.Sampler(machine.available_memory, 0.1) as memory,
+            Timeline(network, cluster.pids, options.timeline) as timeline,
+        ):
+            phases, cpu = _run_clock(cluster, tasks + producers, victims, strike, timeline)
         nodes = [pid for node, pid in enumerate(cluster.pids) if node not in profile.victims]
         figures = figures_of(workload, phases, cpu) | meter.figures()
         figures |= {
             "peak_memory_gb": (memory_before - min(memory.samples)) / 1e9,
             "largest_node_private_bytes": max(map(machine.private_memory, nodes)),
         }
+        has_further_copies = (profile.job_copies or 1) > 1
+        if variant == "plasmid" and has_further_copies and profile.jobs == 1 and not victims:
+            figures |= _further_copies(workload, crews[0], cluster.names)
+        timeline.print()
         progress(f"  {headline(figures)}; checking")
         figures["checked_bytes"] = require_all_bytes(workload, sum(ask_all(tasks, "check")))
         progress(f"  all {describe_size(figures['checked_bytes'])} are right")
     if variant == profile.fault:
         network.heal_all()
     return figures
+
+
+def _further_copies(workload: Workload, crew: Crew, names: list[str]) -> Figures:
+    """Where the store has put them. The wire limit assumes that the arguments' are spread."""
+    profile = workload.profile
+    one_each = [crew.driver, *(crew.tasks + crew.producers)[:: profile.workers]]
+    further = np.array(ask_all(one_each, "primary_bytes")) - workload.scattered_bytes()
+    holders = [names.index(name) for name in crew.driver.ask("first_holders")]
+    further[holders] -= profile.index_bytes
+    return {
+        "producers_copies_over_even": further[profile.producers].mean() / max(further.mean(), 1),
+        "index_copies_on_tasks": len({*holders} & {*profile.tasks}),
+    }
 
 
 def _start_cluster(
@@ -155,10 +180,12 @@ def _run_clock(
     workers: list[Worker],
     victims: list[Worker],
     strike: Callable[[float], None],
+    timeline: Timeline,
 ) -> tuple[list[dict], Figures]:
     groups = {"node_cpu_seconds": cluster.pids, "worker_cpu_seconds": [w.pid for w in workers]}
     before = {name: machine.cpu_seconds(pids) for name, pids in groups.items()}
     start = start_together(workers + victims, "run")
+    timeline.start = start
     busy = machine.busy_seconds()
     strike(start)
     phases = answers(workers)

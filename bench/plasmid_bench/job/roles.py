@@ -19,7 +19,15 @@ from plasmid_bench.report import BenchError
 from plasmid_bench.workers import sleep_until
 
 
-class Driver:
+class _Role:
+    _store: plasmid.Store
+
+    def primary_bytes(self) -> int:
+        """What this worker's node holds that is not cache."""
+        return self._store.stats()["store_primary_bytes"]
+
+
+class Driver(_Role):
     """Seals the index, and stays alive as its owner. With `copies`, a Plasmid job owns it."""
 
     def __init__(self, store: plasmid.Store, *, job: Job, copies: int | None = None) -> None:
@@ -30,6 +38,11 @@ class Driver:
             with store.create(job.index_bytes, **self._options) as draft:
                 job.index_noise.fill(draft.buffer, 0)
             self._index = draft.ref
+        self._holders = store.locations(self._index) if copies and self._index else []
+
+    def first_holders(self) -> list[str]:
+        """The nodes that had a job's index before the clock."""
+        return self._holders
 
     def index(self) -> plasmid.Ref | None:
         """The index's ref, if the job has an index."""
@@ -40,7 +53,7 @@ class Driver:
         return self._options.get("job")
 
 
-class Producer:
+class Producer(_Role):
     """Scatters its arguments a batch at a time, and mails each batch's refs to their tasks."""
 
     def __init__(
@@ -91,7 +104,7 @@ def make_arguments(job: Job, which: slice) -> list[memoryview]:
     return [data[at - base : at - base + size] for at, size in zip(positions, sizes, strict=True)]
 
 
-class Task:
+class Task(_Role):
     """Fetches the index on one thread while it gathers its arguments on another."""
 
     def __init__(

@@ -171,9 +171,13 @@ class Workload:
         needed[: self.profile.tasks.stop] += self._index_bytes
         return needed
 
+    def scattered_bytes(self) -> np.ndarray:
+        """For each node, the arguments whose home it is."""
+        return self._by_node(self._holder, self._size)
+
     def stored_bytes(self) -> np.ndarray:
         """For each node, what its store holds when the clock stops."""
-        return self._by_node(self._holder, self._size) + self.needed_bytes()
+        return self.scattered_bytes() + self.needed_bytes()
 
     def _by_node(self, nodes: np.ndarray, sizes: np.ndarray) -> np.ndarray:
         return np.bincount(nodes, sizes, self.profile.nodes).astype(np.int64)

@@ -35,6 +35,7 @@ _COLUMNS = {
     "moved %": "moved_percent",
 }
 _UPLINK_COLUMNS = {"busiest uplink MB": "busiest_uplink_mb", "uplinks %": "uplinks_percent"}
+_COPY_COLUMNS = {"producers' copies": "producers_copies_over_even"}
 _PLASMID = {"plasmid": "Plasmid"}
 
 # Takes the run's number, whether it is warm, and the variant.
@@ -80,6 +81,7 @@ def add_options(add: Callable[..., object]) -> None:
         default="eager",
         help="gather the refs that have come so far (default), or wait and gather all at once",
     )
+    add("--timeline", action="store_true", help="print the links' rates and the nodes' CPU use")
     racks.add_options(add)
     _add_variants(add)
     add_host_options(add)
@@ -320,6 +322,8 @@ def _describe_settings(options: Namespace) -> str:
 
 def _print(title: str, profile: Profile, results: dict[str, dict]) -> None:
     columns = _COLUMNS | (_UPLINK_COLUMNS if profile.racks else {})
+    if (profile.job_copies or 1) > 1:
+        columns |= _COPY_COLUMNS
     if profile.fault:
         columns = {"later by": "later_seconds"} | columns
     rows = [
