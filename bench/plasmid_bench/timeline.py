@@ -1,6 +1,7 @@
 """What each link and each node did during a run, step by step. It shows what the run waited for."""
 
 import contextlib
+import itertools
 import time
 from collections.abc import Sequence
 from typing import Self
@@ -49,7 +50,7 @@ class Timeline(contextlib.ExitStack):
         samples = [*samples[: -1 : -(-len(samples) // _MOST_ROWS)], samples[-1]]
         groups = np.array_split(np.arange(len(self._pids)), min(len(self._pids), _MOST_COLUMNS))
         rows = []
-        for (then, was_busy, before), (now, busy, after) in zip(samples, samples[1:], strict=False):
+        for (then, was_busy, before), (now, busy, after) in itertools.pairwise(samples):
             seconds = now - max(then, self.start)
             row = {"until, s": now - self.start, "busy cores": (busy - was_busy) / seconds}
             for group in groups:
