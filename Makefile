@@ -25,7 +25,7 @@ BUILD := build/release
 DIST := dist
 BIN := .venv/bin
 PYTHON := $(BIN)/python
-CXX_SOURCES = $(shell find $(wildcard include src python tests bench examples cmake) \
+CXX_SOURCES = $(shell find $(wildcard include src c python tests bench examples cmake) \
                            -name '*.h' -o -name '*.cc')
 
 .NOTPARALLEL:
@@ -36,7 +36,7 @@ CXX_SOURCES = $(shell find $(wildcard include src python tests bench examples cm
         soak soak-sim soak-fuzz soak-faults soak-promises soak-sanitized soak-install
 
 all: needs-build $(BUILD)/configured
-	@cmake --build $(BUILD) --parallel $(JOBS) --target plasmid _native
+	@cmake --build $(BUILD) --parallel $(JOBS) --target plasmid _native plasmid_c
 	@cmake --install $(BUILD) --component command --prefix "$(CURDIR)"/.venv >/dev/null
 	@cmake --install $(BUILD) --component python --prefix "$(CURDIR)"/python >/dev/null
 

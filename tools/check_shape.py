@@ -7,7 +7,7 @@ from collections.abc import Iterator
 from pathlib import Path
 
 ROOT = Path(__file__).resolve().parent.parent
-SOURCE_DIRECTORIES = ("include", "src", "python", "tests", "tools", "bench", "examples")
+SOURCE_DIRECTORIES = ("include", "src", "c", "python", "tests", "tools", "bench", "examples")
 MAX_FILE_LINES = 500
 MAX_FUNCTION_LINES = 60
 

@@ -18,7 +18,7 @@ build_packages=(
 )
 test_packages=(
   clang-19 clang-format-19 clang-tidy-19 libclang-rt-19-dev libgmock-dev libgtest-dev llvm-19
-  acl bindfs bwa etcd-client etcd-server kraken2 openssl rsync samtools
+  acl bindfs bwa etcd-client etcd-server kraken2 openssl rsync rustc samtools
   bowtie2 bowtie2-examples bubblewrap e2fsprogs iperf3 nftables openmpi-bin procps util-linux valgrind
   chromium-headless-shell fonts-dejavu-core munge prometheus slurm-client slurmctld slurmd systemd tmux
 )

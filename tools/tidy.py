@@ -14,7 +14,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 ROOT = Path(__file__).resolve().parent.parent
-CHECKED = (ROOT / "src", ROOT / "python")
+CHECKED = (ROOT / "src", ROOT / "c", ROOT / "python")
 
 
 def passes(entry: dict, build: Path) -> bool:
