@@ -45,6 +45,14 @@ struct DatasetOptions {
   std::vector<std::string> labels{};  // or for the first paths of put_datasets(), these.
 };
 
+// One of several calls, on any nodes and in any order, that share a save or a load.
+struct SavePart {
+  static constexpr std::uint32_t kMost = 10'000;
+
+  std::uint32_t number = 0;  // From zero.
+  std::uint32_t count = 1;
+};
+
 struct GetOptions {
   Wait wait{};
   // Hash the node's copy before it is given, and get another if it is damaged. Without this, only
@@ -374,6 +382,8 @@ class Client {
   [[nodiscard]] Result<Job> job(std::string_view label, const JobOptions& options = {});
   // The cluster's jobs, by label. It needs only the catalog.
   [[nodiscard]] Result<std::vector<Job>> jobs(const Wait& wait = {});
+  // The job with that id in hexadecimal, or else the only one with that label.
+  [[nodiscard]] Result<Job> find_job(std::string_view name, const Wait& wait = {});
   // All that the job has saved. This and datasets() give kObjectLost if some of that is or may be
   // lost, and kNodeUnreachable if they cannot tell. The error's `results` has what they found.
   [[nodiscard]] Result<std::vector<Ref>> refs(const Job& job, const Wait& wait = {});
@@ -410,10 +420,12 @@ class Client {
   [[nodiscard]] Result<> free_shuffle(const Shuffle& shuffle, const Wait& wait = {});
 
   // Writes the job's objects, keys and shuffles to a directory or to s3://, in place of any earlier
-  // save there.
-  [[nodiscard]] Result<> save(const Job& job, const std::string& url, const Wait& wait = {});
-  // Makes a detached job of a save. An object that had no key gets its old id for one.
-  [[nodiscard]] Result<Job> load(const std::string& url, const Wait& wait = {});
+  // save there. False if that waits for other parts.
+  [[nodiscard]] Result<bool> save(const Job& job, const std::string& url, const Wait& wait = {},
+                                  SavePart part = {});
+  // Makes a detached job of a save. An object that had no key gets its old id for one. The job gets
+  // its label once every part has succeeded.
+  [[nodiscard]] Result<Job> load(const std::string& url, const Wait& wait = {}, SavePart part = {});
 
   // Starts to copy the objects to `node`.
   // Returns as soon as this node is sure to get the request, which then outlives the worker.
@@ -442,8 +454,8 @@ class Client {
   // locations() without blocking.
   [[nodiscard]] PendingLocations start_locations(const Ref& ref);
 
-  // Brings a dataset to this node. `source` is a name from put_dataset(), or else the path of a
-  // file or a directory, which one process in the cluster reads unless some node has it already.
+  // Brings a dataset to this node. `source` is a name from put_dataset(). Or else it is a path, or
+  // a URL of s3:// or plasmid://, which one process in the cluster reads unless some node has it.
   [[nodiscard]] Result<Dataset> open_dataset(const std::string& source, const Wait& wait = {},
                                              bool verify = true);
   // Saves a file, a directory or s3:// as a dataset with no master copy, and gives its name. The

@@ -1,6 +1,7 @@
 // The native half of jobs. plasmid.Job is in python/plasmid/jobs.py.
 #include <nanobind/stl/filesystem.h>
 #include <nanobind/stl/optional.h>
+#include <nanobind/stl/pair.h>
 #include <nanobind/stl/string.h>
 #include <nanobind/stl/string_view.h>
 #include <nanobind/stl/vector.h>
@@ -71,18 +72,34 @@ nb::list put_files(nb::handle store, nb::handle job, nb::handle keys,
 
 std::string to_url(const nb::bytes& url) { return {url.c_str(), url.size()}; }
 
-void save_job(nb::handle store, nb::handle object, const nb::bytes& place, Timeout timeout) {
+// A number that does not fit gets the client's error.
+SavePart to_part(std::pair<std::int64_t, std::int64_t> part) {
+  if (!std::in_range<std::uint32_t>(part.first) || !std::in_range<std::uint32_t>(part.second))
+    return {0, 0};
+  return {static_cast<std::uint32_t>(part.first), static_cast<std::uint32_t>(part.second)};
+}
+
+bool save_job(nb::handle store, nb::handle object, const nb::bytes& place, Timeout timeout,
+              std::pair<std::int64_t, std::int64_t> part) {
   Client& client = client_of(store);
   const Job job = to_job(object);
   const std::string url = to_url(place);
-  unwrap(blocking(timeout, [&](const Wait& wait) { return client.save(job, url, wait); }));
+  const auto ask = [&](const Wait& wait) { return client.save(job, url, wait, to_part(part)); };
+  return unwrap(blocking(timeout, ask));
 }
 
-nb::tuple load_job(nb::handle store, const nb::bytes& place, Timeout timeout) {
+nb::tuple load_job(nb::handle store, const nb::bytes& place, Timeout timeout,
+                   std::pair<std::int64_t, std::int64_t> part) {
   Client& client = client_of(store);
   const std::string url = to_url(place);
+  const auto ask = [&](const Wait& wait) { return client.load(url, wait, to_part(part)); };
+  return fields_of(unwrap(blocking(timeout, ask)));
+}
+
+nb::tuple find_job(nb::handle store, const std::string& name) {
+  Client& client = client_of(store);
   return fields_of(
-      unwrap(blocking(timeout, [&](const Wait& wait) { return client.load(url, wait); })));
+      unwrap(blocking({}, [&](const Wait& wait) { return client.find_job(name, wait); })));
 }
 
 }  // namespace
@@ -131,8 +148,10 @@ void bind_jobs(nb::module_& module) {
   module.def("list_keys", &list_keys, "store"_a, "job"_a.none(), "prefix"_a.none(),
              "timeout"_a.none());
   module.def("put_files", &put_files, "store"_a, "job"_a, "keys"_a, "paths"_a, "copies"_a);
-  module.def("save_job", &save_job, "store"_a, "job"_a.none(), "url"_a, "timeout"_a.none());
-  module.def("load_job", &load_job, "store"_a, "url"_a, "timeout"_a.none());
+  module.def("save_job", &save_job, "store"_a, "job"_a.none(), "url"_a, "timeout"_a.none(),
+             "part"_a);
+  module.def("load_job", &load_job, "store"_a, "url"_a, "timeout"_a.none(), "part"_a);
+  module.def("find_job", &find_job, "store"_a, "name"_a);
   module.def("end_job", &end_job, "store"_a, "job"_a.none(), "timeout"_a.none());
 }
 

@@ -285,13 +285,26 @@ class AsyncStore(AsyncShuffles):
         """The job's keys that begin with `prefix`, sorted."""
         return await self._ask(timeout, Queue.keys, job, prefix)
 
-    async def save(self, job: Job, url: str | os.PathLike, timeout: float | None = None) -> None:
+    async def save(
+        self,
+        job: Job,
+        url: str | os.PathLike,
+        timeout: float | None = None,
+        *,
+        part: tuple[int, int] = (0, 1),
+    ) -> bool:
         """Writes the job's objects, keys and shuffles to a directory, or under s3://."""
-        await self._run(partial(self.store.save, job, url), None, timeout)
+        return await self._run(partial(self.store.save, job, url, part=part), None, timeout)
 
-    async def load(self, url: str | os.PathLike, timeout: float | None = None) -> Job:
+    async def load(
+        self,
+        url: str | os.PathLike,
+        timeout: float | None = None,
+        *,
+        part: tuple[int, int] = (0, 1),
+    ) -> Job:
         """Makes a detached job from a save."""
-        return await self._run(partial(self.store.load, url), None, timeout)
+        return await self._run(partial(self.store.load, url, part=part), None, timeout)
 
     async def end_job(self, job: Job, timeout: float | None = None) -> None:
         """Frees all the job's objects. If this is cancelled, the job ends all the same."""

@@ -77,19 +77,34 @@ class Store(_native.Store):
         """The job's keys that begin with `prefix`, sorted. It needs only the catalog."""
         return _native.list_keys(self, job, prefix, timeout)
 
-    def save(self, job: Job, url: str | os.PathLike, timeout: float | None = None) -> None:
+    def save(
+        self,
+        job: Job,
+        url: str | os.PathLike,
+        timeout: float | None = None,
+        *,
+        part: tuple[int, int] = (0, 1),
+    ) -> bool:
         """Writes the job's objects, keys and shuffles to a directory, or under s3://BUCKET/PREFIX.
 
-        An earlier save there is replaced, once this one is whole.
+        An earlier save there is replaced, once this one is whole. With `part=(i, n)`, n calls on
+        any nodes share the work, and the one that makes the save whole returns True.
         """
-        _native.save_job(self, job, os.fsencode(url), timeout)
+        return _native.save_job(self, job, os.fsencode(url), timeout, part)
 
-    def load(self, url: str | os.PathLike, timeout: float | None = None) -> Job:
+    def load(
+        self,
+        url: str | os.PathLike,
+        timeout: float | None = None,
+        *,
+        part: tuple[int, int] = (0, 1),
+    ) -> Job:
         """Makes a detached job from a save, with the same label, keys and shuffles.
 
-        Its refs are new, so an object that had no key gets its old `ref.id` for one.
+        Its refs are new, so an object that had no key gets its old `ref.id` for one. With
+        `part=(i, n)`, n calls fill one job, which is whole once all have returned.
         """
-        return Job(*_native.load_job(self, os.fsencode(url), timeout), _store=self)
+        return Job(*_native.load_job(self, os.fsencode(url), timeout, part), _store=self)
 
     def end_job(self, job: Job, timeout: float | None = None) -> None:
         """Frees all the job's objects. Later puts into it raise JobEnded.

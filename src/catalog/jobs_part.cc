@@ -152,10 +152,20 @@ bool JobsPart::on_request(const Call& call, const wire::Message& request) {
 }
 
 void JobsPart::make(const Call& call, const wire::RecordJob& record) {
-  const wire::JobInfo& info = record.job;
-  if (info.parent != JobId{}) return make_child(call, record);
+  wire::JobInfo info = record.job;
+  if (info.parent != JobId{} && info.parent != info.id) return make_child(call, record);
+  // The parts of a load share a job. Each names itself as the parent, to find it by its label.
+  const auto is_namesake = [&](const auto& job) {
+    const wire::JobInfo& other = job.second.info;
+    return other.label == info.label && other.creator == OwnerId{} && other.parent == JobId{};
+  };
+  const auto shared = std::exchange(info.parent, {}) == JobId{}
+                          ? jobs_.end()
+                          : std::ranges::find_if(jobs_, is_namesake);
   const Maker* maker = find_in(makers_, call.incarnation);
-  if (maker == nullptr || record.sequence > maker->sequence) {
+  if (shared != jobs_.end()) {
+    info.id = shared->first;
+  } else if (maker == nullptr || record.sequence > maker->sequence) {
     if (!wire::is_made_by_worker(info.id) || jobs_.contains(info.id) || info.copies < 1 ||
         info.copies > wire::kMostCopies) {
       return host_.refuse(call, ErrorCode::kInvalidArgument,

@@ -21,4 +21,9 @@ struct JobListing {
 // If it `is_hasty`, it waits for no silent node.
 Result<JobListing> list_job(Session& session, JobId job, Deadline& deadline, bool is_hasty = false);
 
+// As Client::job. If `is_shared`, it gives any detached job that has this label already.
+Result<Job> make_job(Session& session, std::string_view label, const JobOptions& options,
+                     bool is_shared);
+std::string id_text(JobId job);
+
 }  // namespace plasmid

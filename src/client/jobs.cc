@@ -1,5 +1,5 @@
 // The calls that make, list and end jobs.
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <algorithm>
 
@@ -55,8 +55,14 @@ void Session::set_own_job(JobId job, bool lives) {
   }
 }
 
+std::string id_text(JobId job) { return fmt::format("{:016x}", static_cast<std::uint64_t>(job)); }
+
 Result<Job> Client::job(std::string_view label, const JobOptions& options) {
-  Session& session = *state_->session;
+  return make_job(*state_->session, label, options, false);
+}
+
+Result<Job> make_job(Session& session, std::string_view label, const JobOptions& options,
+                     bool is_shared) {
   const std::uint32_t copies = options.copies.value_or(kDefaultCopies);
   const auto valid = check_job_label(label).and_then(
       [&] { return check_copies(session, options.copies.value_or(1)); });
@@ -71,13 +77,16 @@ Result<Job> Client::job(std::string_view label, const JobOptions& options) {
                     .creator_node = session.address(),
                     .copies = static_cast<std::uint16_t>(copies),
                     .has_default_copies = static_cast<std::uint16_t>(options.copies ? 0 : 1),
-                    .made_at_ns = os::wall_clock_ns()};
+                    .made_at_ns = os::wall_clock_ns(),
+                    .parent = is_shared ? *id : JobId{}};
   std::ranges::copy(label, job.label.begin());
   Call call(session);
   call.send(wire::MakeJob{0, job});
   const auto done = call.wait_for<wire::Done>(deadline, 1);
   if (done && !options.detached) session.set_own_job(job.id, true);
+  if (done) job.id = JobId{(*done)[0].value};
   if (done) return to_job(session, {job});
+  if (is_shared) return fail(done.error());
   Call undo(session);
   undo.detach();
   undo.send(wire::EndJob{0, job.id});
@@ -108,6 +117,23 @@ Result<std::vector<Job>> Client::jobs(const Wait& wait) {
                          [&](const auto& total) { return to_job(*state_->session, total); });
   std::ranges::sort(jobs, {}, [](const Job& job) { return std::tie(job.label, job.id); });
   return jobs;
+}
+
+Result<Job> Client::find_job(std::string_view name, const Wait& wait) {
+  const Result<std::vector<Job>> living = jobs(wait);
+  if (!living) return fail(living.error());
+  std::vector<std::string> ids;
+  const Job* found = nullptr;
+  for (const Job& job : *living) {
+    if (id_text(job.id) == name) return job;
+    if (job.label == name) ids.push_back(id_text((found = &job)->id));
+  }
+  if (ids.size() == 1) return *found;
+  return fail(ErrorCode::kInvalidArgument,
+              ids.empty()
+                  ? fmt::format("no job has the id or label '{}'; `plasmid jobs` lists them", name)
+                  : fmt::format("{} jobs are labelled '{}'; name one of {}", ids.size(), name,
+                                fmt::join(ids, ", ")));
 }
 
 Result<std::vector<Ref>> Client::refs(const Job& job, const Wait& wait) {

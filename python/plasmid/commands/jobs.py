@@ -3,8 +3,8 @@
 import json
 
 import plasmid
-from plasmid import InvalidArgument, Job
-from plasmid._native import format_size
+from plasmid import Job
+from plasmid._native import find_job, format_size
 from plasmid.commands.common import accept_loss, copy_count, node_parser, utf8
 
 JOB_HELP = "a job's id, or its label if no other job has that"
@@ -62,14 +62,7 @@ def _print_json(living: list[Job]) -> None:
 
 
 def job_named(store: plasmid.Store, name: str) -> Job:
-    living = store.jobs()
-    matches = [job for job in living if job.id == name] or [j for j in living if j.label == name]
-    if not matches:
-        raise InvalidArgument(f"no job has the id or label {name!r}; `plasmid jobs` lists them")
-    if len(matches) > 1:
-        ids = ", ".join(job.id for job in matches)
-        raise InvalidArgument(f"{len(matches)} jobs are labelled {name!r}; name one of {ids}")
-    return matches[0]
+    return Job(*find_job(store, name))
 
 
 def _print_table(living: list[Job]) -> None:

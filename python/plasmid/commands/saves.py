@@ -1,12 +1,33 @@
 """`plasmid save` and `plasmid load`: a job that outlives its cluster."""
 
+import argparse
+import re
+import sys
+
 import plasmid
 from plasmid.commands.common import node_parser, utf8
 from plasmid.commands.datasets import counter_progress
 from plasmid.commands.jobs import JOB_HELP, job_named
 from plasmid.commands.supervise import signals_as_interrupts
 
-URL_HELP = "a directory, or s3://BUCKET/PREFIX"
+
+def _add_place(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument("url", metavar="URL", help="a directory, or s3://BUCKET/PREFIX")
+    parser.add_argument(
+        "--part",
+        type=_part,
+        default=(0, 1),
+        metavar="I/N",
+        help="do one of N parts, on any machines and in any order; the whole is done once each "
+        "has exited with 0. Count them from 0 or from 1",
+    )
+
+
+def _part(text: str) -> tuple[int, int]:
+    found = re.fullmatch(r"([0-9]{1,9})/([0-9]{1,9})", text)
+    if not found or int(found[2]) < max(1, int(found[1])):
+        raise argparse.ArgumentTypeError(f"{text!r} is not I/N, with I from 0 to N")
+    return int(found[1]) % int(found[2]), int(found[2])
 
 
 def save(argv: list[str]) -> int:
@@ -16,26 +37,33 @@ def save(argv: list[str]) -> int:
         "once this one is whole.",
     )
     parser.add_argument("job", type=utf8, metavar="JOB", help=JOB_HELP)
-    parser.add_argument("url", metavar="URL", help=URL_HELP)
+    _add_place(parser)
     args = parser.parse_args(argv)
     with (
         signals_as_interrupts(),
         plasmid.connect(args.socket) as store,
         counter_progress("Fetching", store, "received_bytes"),
     ):
-        store.save(job_named(store, args.job), args.url)
+        is_whole = store.save(job_named(store, args.job), args.url, part=args.part)
+    if args.part[1] > 1:
+        state = (
+            "The save is whole."
+            if is_whole
+            else "This part is written; the last one finishes the save."
+        )
+        print(state, file=sys.stderr)
     return 0
 
 
 def load(argv: list[str]) -> int:
     parser = node_parser("load", "Makes a detached job from a save, and prints its id.")
-    parser.add_argument("url", metavar="URL", help=URL_HELP)
+    _add_place(parser)
     args = parser.parse_args(argv)
     with (
         signals_as_interrupts(),
         plasmid.connect(args.socket) as store,
         counter_progress("Sending", store, "sent_bytes"),
     ):
-        job = store.load(args.url)
+        job = store.load(args.url, part=args.part)
     print(job.id)
     return 0

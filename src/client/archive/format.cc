@@ -5,6 +5,7 @@
 #include <fmt/core.h>
 
 #include <boost/pfr/core.hpp>
+#include <charconv>
 
 namespace plasmid::archive {
 namespace {
@@ -48,8 +49,18 @@ bool decode_field(Bytes& rest, T& field) {
 
 }  // namespace
 
+std::string SavedJob::prefix() const { return fmt::format("{}{:016x}-", kFilePrefix, id); }
+
+std::optional<std::uint64_t> SavedJob::id_in(std::string_view name) {
+  SavedJob job;
+  if (name.starts_with(kFilePrefix))
+    std::from_chars(name.begin() + kFilePrefix.size(), name.end(), job.id, 16);
+  const bool is_ours = name.starts_with(job.prefix()) && name.find('/') == std::string_view::npos;
+  return is_ours ? std::optional(job.id) : std::nullopt;
+}
+
 std::string SavedJob::name_of(const SavedPack& pack) const {
-  return fmt::format("plasmid-{:016x}-{}.pack", id, pack.number);
+  return fmt::format("{}{}.pack", prefix(), pack.number);
 }
 
 Buffer SavedJob::encode() const {
@@ -75,7 +86,7 @@ Result<SavedJob> SavedJob::decode(Bytes bytes) {
   }
   Bytes rest = bytes.first(end).subspan(first_line().size());
   SavedJob job;
-  if (!decode_field(rest, job) || !rest.empty() || job.pack_count > bytes.size()) return damaged;
+  if (!decode_field(rest, job) || !rest.empty()) return damaged;
   return job;
 }
 

@@ -3,6 +3,7 @@
 // kSaveFormat, and a reader for both.
 #pragma once
 
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -13,8 +14,11 @@ namespace plasmid::archive {
 
 inline constexpr int kSaveFormat = 1;
 inline constexpr std::string_view kManifestName = "plasmid.manifest";
+inline constexpr std::string_view kFilePrefix = "plasmid-";  // Of all the others.
 
 struct SavedObject {
+  static constexpr std::uint64_t kUnused = UINT64_MAX;  // A `group`: its bytes are to be skipped.
+
   std::uint64_t size = 0;
   std::uint64_t checksum = 0;
   std::string key{};  // Empty in a shuffle.
@@ -23,7 +27,7 @@ struct SavedObject {
 };
 
 struct SavedPack {
-  std::uint64_t number = 0;
+  std::uint64_t number = 0;  // Random, so that no two attempts have a pack of the same name.
   std::vector<SavedObject> objects{};
 };
 
@@ -48,9 +52,12 @@ struct SavedJob {
   // The error says what is wrong with it.
   static Result<SavedJob> decode(Bytes bytes);
 
+  // The names of all its files begin so, but for the manifest's.
+  std::string prefix() const;
+  static std::optional<std::uint64_t> id_in(std::string_view name);
   std::string name_of(const SavedPack& pack) const;
 
-  std::uint64_t id = 0;  // Random, so that no two saves have a pack of the same name.
+  std::uint64_t id = 0;  // One more than that of the save which it replaces.
   std::string label{};
   std::uint64_t copies = 0;  // Zero for the default.
   std::uint64_t quota = 0;

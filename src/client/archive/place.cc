@@ -7,6 +7,7 @@
 #include <filesystem>
 
 #include "base/units.h"
+#include "client/archive/format.h"
 #include "datasets/client/buckets.h"
 #include "os/fd.h"
 
@@ -40,8 +41,7 @@ class DirectoryPlace final : public Place {
   Result<> write(std::string_view name, std::span<const Bytes> parts) override {
     if (Result<> made = make_directory(); !made) return made;
     const std::string path = url_of(name);
-    const std::string partial =
-        url_of(fmt::format(".plasmid-{:016x}", os::unpredictable<std::uint64_t>()));
+    const std::string partial = fmt::format("{}.{:x}", path, os::unpredictable<std::uint64_t>());
     const os::Fd file(open(partial.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0666));
     Result<> written = file ? fill(file, path, parts) : os::last_error("write " + path);
     if (written && (fsync(file.get()) != 0 || rename(partial.c_str(), path.c_str()) != 0 ||
@@ -50,6 +50,20 @@ class DirectoryPlace final : public Place {
     }
     if (!written) unlink(partial.c_str());
     return written;
+  }
+
+  Result<std::vector<std::string>> list() override {
+    std::vector<std::string> names;
+    std::error_code error;
+    for (std::filesystem::directory_iterator next(url_of(""), error); !error && next != end(next);
+         next.increment(error)) {
+      std::string name = next->path().filename();
+      if (name.starts_with(kFilePrefix)) names.push_back(std::move(name));
+    }
+    if (errno = error.value(); error && errno != ENOENT)
+      return os::last_error("list " + url_of(""));
+    std::ranges::sort(names);
+    return names;
   }
 
   void remove(std::span<const std::string> names) override {
@@ -119,6 +133,20 @@ class BucketPlace final : public Place {
 
   Result<> write(std::string_view name, std::span<const Bytes> parts) override {
     return upload_bytes(parts, url_of(name), deadline_);
+  }
+
+  Result<std::vector<std::string>> list() override {
+    std::vector<std::string> names;
+    const auto work = [&](s3::Bucket& bucket, const std::string& key) {
+      return bucket.list(key + std::string(kFilePrefix), [&](const s3::Object& object) {
+        names.push_back(object.key.substr(key.size()));
+        return true;
+      });
+    };
+    return with_bucket(url_of(""), -1, deadline_, work).map([&] {
+      std::ranges::sort(names);
+      return std::move(names);
+    });
   }
 
   void remove(std::span<const std::string> names) override {

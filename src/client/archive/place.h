@@ -18,6 +18,8 @@ class Place {
   virtual Result<std::optional<Buffer>> read(std::string_view name) = 0;
   // The file appears whole or not at all, and has reached the disk when this returns.
   virtual Result<> write(std::string_view name, std::span<const Bytes> parts) = 0;
+  // The sorted names that begin with kFilePrefix.
+  virtual Result<std::vector<std::string>> list() = 0;
   // As far as it can, even after the deadline.
   virtual void remove(std::span<const std::string> names) = 0;
 

@@ -3,6 +3,7 @@
 import asyncio
 import shutil
 import time
+from functools import partial
 from pathlib import Path
 
 import pytest
@@ -15,6 +16,7 @@ from support import (
     contents_of,
     demand_all_room,
     frozen,
+    in_parallel,
     pattern,
     wait_until,
     wait_until_empty,
@@ -162,6 +164,94 @@ def test_asyncio_saves_and_loads(cluster, here, job, scratch):
             return await store.load(scratch)
 
     assert contents(here, asyncio.run(main())) == DATA
+
+
+def save_in_parts(store, job, place, numbers, count: int = 3) -> list[bool]:
+    return [store.save(job, place, part=(number, count)) for number in numbers]
+
+
+@pytest.mark.parametrize("at_once", [True, False])
+@pytest.mark.parametrize("count", [3, 12])
+def test_parts_share_a_save_and_a_load(start_cluster, scratch, at_once, count):
+    def in_parts(cluster, call) -> list:
+        stores = [cluster.connect(number % len(cluster.nodes)) for number in range(count)]
+        calls = [partial(call, store, (number, count)) for number, store in enumerate(stores)]
+        return in_parallel(*calls) if at_once else [each() for each in reversed(calls)]
+
+    store = (cluster := start_cluster(3, store="16MiB")).connect(0)
+    saved = {str(index): pattern(index, 30 * KIB * index) for index in range(24)}
+    job = store.job("cohort")
+    store.scatter(saved.values(), store.nodes() * 8, job=job, keys=saved)
+    shuffle = store.shuffle(job, "by-region", producers=2, partitions=3)
+    for producer, pieces in enumerate(PIECES):
+        store.write_shuffle(shuffle, producer, pieces)
+    are_whole = in_parts(cluster, lambda store, part: store.save(job, scratch, part=part))
+    assert any(are_whole) and (at_once or are_whole.index(True) == count - 1)
+    written = sum(map(len, contents_of(scratch).values()))
+    assert 0 < written - sum(map(len, saved.values())) < 32 * KIB
+
+    store = (cluster := start_cluster(2, store="32MiB")).connect(0)
+    loads = in_parts(cluster, lambda store, part: store.load(scratch, part=part))
+    (loaded,) = store.jobs()
+    assert set(loads) == {loaded} and (loaded.label, loaded.detached) == ("cohort", True)
+    assert at_once or all(each.label.startswith("loading cohort") for each in loads[:-1])
+    assert contents(store, loaded) == saved and len(store.refs(loaded)) == len(saved)
+    shuffle = store.shuffle(loaded, "by-region", producers=2, partitions=3)
+    assert read(store, shuffle, 2) == [(0, b"CC"), (1, b"G" * 300)]
+
+
+def test_old_parts_never_bring_back_an_old_state(here, job, scratch):
+    many = {f"k{index}": pattern(index, 100 * KIB) for index in range(90)}
+    here.put_many(many.values(), job=job, keys=many)
+    here.save(job, scratch)
+    shuffle = here.shuffle(job, "by-region", producers=2, partitions=3)
+    here.write_shuffle(shuffle, 1, PIECES[1])
+    assert save_in_parts(here, job, scratch, [0, 1, 1]) == [False] * 3
+    with here.load(scratch) as loaded:
+        assert contents(here, loaded) == DATA | many
+    changed = {key: key.encode() for key in list(many)[::4]}
+    here.free([here.lookup(job, key) for key in (*changed, "é")])
+    here.put_many(changed.values(), job=job, keys=changed)
+    here.write_shuffle(shuffle, 0, PIECES[0])
+    max(scratch.glob("*2-*.pack"), key=lambda path: path.stat().st_size).unlink()
+    assert save_in_parts(here, job, scratch, [2]) == [True]
+    assert not list(scratch.glob("plasmid-*01-*.pack"))
+    loaded = here.load(scratch)
+    assert contents(here, loaded) == {"s7/chr1": b"GATTACA", "empty": b""} | many | changed
+    shuffle = here.shuffle(loaded, "by-region", producers=2, partitions=3)
+    assert read(here, shuffle, 2) == [(0, b"CC"), (1, b"G" * 300)]
+
+
+def test_the_files_of_a_save_that_never_ended_go_with_a_later_one(here, job, scratch):
+    assert save_in_parts(here, job, scratch, [0, 1]) == [False] * 2
+    for _ in range(2):
+        here.save(job, scratch)
+    assert sorted(path.suffix for path in scratch.iterdir()) == [".manifest", ".pack"]
+
+
+def test_a_part_of_a_load_that_has_failed_is_run_again(here, there, job, scratch):
+    here.save(job, scratch)
+    here.end_job(job)
+    (pack,) = scratch.glob("*.pack")
+    pack.write_bytes((sound := pack.read_bytes())[:-1] + bytes([sound[-1] ^ 1]))
+    failed = []
+    for number in range(2):
+        try:
+            there.load(scratch, part=(number, 2))
+        except plasmid.ObjectCorrupt:
+            failed.append(number)
+    assert len(failed) == 1 and [it.label[:14] for it in here.jobs()] == ["loading cohort"]
+    pack.write_bytes(sound)
+    loaded = here.load(scratch, part=(failed[0], 2))
+    assert [it.label for it in here.jobs()] == ["cohort"] and contents(here, loaded) == DATA
+    assert len(here.refs(loaded)) == len(DATA)
+
+
+@pytest.mark.parametrize("part", [(2, 2), (0, 0), (-1, 2), (0, 10_001), (0, 2**32 + 2)])
+def test_a_bad_part_is_refused(here, job, scratch, part):
+    for call in (partial(here.save, job), here.load):
+        with pytest.raises(plasmid.InvalidArgument, match="1 to 10000 parts"):
+            call(scratch, part=part)
 
 
 def test_a_save_of_format_1_still_loads(here, scratch):
