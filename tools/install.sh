@@ -18,7 +18,7 @@ build_packages=(
 )
 test_packages=(
   clang-19 clang-format-19 clang-tidy-19 libclang-rt-19-dev libgmock-dev libgtest-dev llvm-19
-  acl bindfs bwa etcd-client etcd-server kraken2 openssl rsync rustc samtools
+  acl bcftools bindfs bwa etcd-client etcd-server kraken2 openssl rsync rustc samtools
   bowtie2 bowtie2-examples bubblewrap e2fsprogs iperf3 nftables openmpi-bin procps util-linux valgrind
   chromium-headless-shell fonts-dejavu-core munge prometheus slurm-client slurmctld slurmd systemd tmux
 )
@@ -80,6 +80,12 @@ for wanted in groups["build"] + groups[sys.argv[1]]:
         print(wanted)
 link = pathlib.Path(sysconfig.get_path("purelib"), "plasmid.pth")
 link.write_text("".join(f"{pathlib.Path(path).resolve()}\n" for path in ("python", "bench")))
+# Other packages find ours by its entry points, which a wheel would have installed.
+(about := link.with_name("plasmid_checkout-0.dist-info")).mkdir(exist_ok=True)
+(about / "METADATA").write_text("Metadata-Version: 2.1\nName: plasmid-checkout\nVersion: 0\n")
+with open(about / "entry_points.txt", "w") as file:
+    for group, points in project["project"]["entry-points"].items():
+        print(f"[{group}]", *map(" = ".join, points.items()), sep="\n", file=file)
 PYTHON
   echo "Installing Python packages into .venv, which can take a few minutes"
   .venv/bin/pip install --quiet --disable-pip-version-check --requirement .venv/requirements.txt
