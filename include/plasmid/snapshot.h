@@ -17,8 +17,9 @@ struct SnapshotOptions {
 
 class Snapshot {
  public:
-  // `source` is the path of a directory, or a name from Client::put_dataset. A caller that cannot
-  // have the node's copy gets that directory itself, or a private copy of the put.
+  // `source` is the path of a directory, a name from Client::put_dataset, s3://BUCKET/PREFIX or
+  // plasmid://JOB/PREFIX. A caller that cannot have the node's copy gets that directory itself, or
+  // a private copy of any other source.
   [[nodiscard]] static Result<Snapshot> take(Client& client, const std::string& source,
                                              const SnapshotOptions& options = {});
 
@@ -33,7 +34,7 @@ class Snapshot {
   const std::string& note() const;
 
   // Call this before believing the programs' results, whatever their status. It fails if the
-  // source has changed, or if anything could have changed the files that they were given.
+  // directory has changed, or if anything could have changed the files that they were given.
   [[nodiscard]] Result<> check(const Wait& wait = {}) const;
 
  private:

@@ -30,8 +30,8 @@ def open(
 ) -> Dataset:
     """Brings a dataset to this node, and keeps it there until the result is closed.
 
-    `source` is a name from put(), or else the path of a file or a directory that this process can
-    read. Every file is checked for changes, and is read only if no node has the dataset.
+    `source` is a name from put(), or else a path, s3:// or plasmid:// that this process can read.
+    Every file is checked for changes, and is read only if no node has the dataset.
     The result's open() reads from the node's memory, and its `path` does not.
 
     A copy that is already on this node is hashed first, and replaced if it is damaged. With
@@ -82,9 +82,10 @@ def snapshot(
 ) -> Snapshot:
     """A temporary, read-only `cp -RLp` of a directory or a put, which all jobs on a node share.
 
+    `source` may also be the text s3://BUCKET/PREFIX or plasmid://JOB/PREFIX.
     Call it as snapshot(store, source), or as snapshot(source) for the node of plasmid.connect().
-    A caller that cannot have the node's copy gets the directory itself, or a private copy of the
-    put, with a RuntimeWarning.
+    A caller that cannot have the node's copy gets the directory itself, or a private copy of any
+    other source, with a RuntimeWarning.
     """
     if source is None and isinstance(store, str | os.PathLike):
         store, source = None, store

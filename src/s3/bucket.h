@@ -27,8 +27,26 @@ struct Upload {
   std::function<Result<>(std::uint64_t offset, MutableBytes room)> read{};
 };
 
+// Anything that has objects under keys.
+class Readable {
+ public:
+  virtual ~Readable() = default;
+
+  // Nothing if there is no such object.
+  virtual Result<std::optional<Object>> find(const std::string& key) = 0;
+  // In the order of their keys, until `take` says no.
+  virtual Result<> list(const std::string& prefix, const std::function<bool(Object)>& take) = 0;
+
+  // Reads them in ranges. For each, `open` is given the object's number, and its Sink gets the
+  // pieces with their offsets in that object. A piece may come twice, and on any thread. False if
+  // an object is no longer the one that was listed.
+  using Sink = std::function<Result<>(std::uint64_t offset, Bytes)>;
+  virtual Result<bool> download(std::span<const Object> objects,
+                                const std::function<Sink(std::size_t)>& open) = 0;
+};
+
 // Any threads may call it at once.
-class Bucket {
+class Bucket final : public Readable {
  public:
   // Is called often, from any thread, with the bytes moved since. An error ends the work.
   using Step = std::function<Result<>(std::uint64_t)>;
@@ -36,17 +54,10 @@ class Bucket {
   Bucket(Settings settings, std::string name, Step step)
       : settings_(std::move(settings)), name_(std::move(name)), step_(std::move(step)) {}
 
-  // Nothing if there is no such object.
-  Result<std::optional<Object>> find(const std::string& key);
-  // In the order of their keys, until `take` says no.
-  Result<> list(const std::string& prefix, const std::function<bool(Object)>& take);
-
-  // Reads them in parallel ranges. For each, `open` is given the object's number, and its Sink gets
-  // the pieces with their offsets in that object. A piece may come twice. False if an object is no
-  // longer the one that was listed.
-  using Sink = std::function<Result<>(std::uint64_t offset, Bytes)>;
+  Result<std::optional<Object>> find(const std::string& key) override;
+  Result<> list(const std::string& prefix, const std::function<bool(Object)>& take) override;
   Result<bool> download(std::span<const Object> objects,
-                        const std::function<Sink(std::size_t)>& open);
+                        const std::function<Sink(std::size_t)>& open) override;
 
   // Each object appears whole or not at all. After a failure, unfinished uploads are aborted, and
   // if there are several, those that were finished are deleted.

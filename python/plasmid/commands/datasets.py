@@ -56,7 +56,7 @@ def put(argv: list[str]) -> int:
     parser.add_argument("--label", default="", metavar="TEXT", help="for `plasmid ls`")
     args = parser.parse_args(argv)
 
-    if args.path != "-" and not args.path.startswith(S3):
+    if args.path != "-" and not args.path.startswith((S3, keys.SCHEME)):
         os.stat(args.path)  # A mistyped path is named even if no node is running.
     saved: list[str] = []
     with (
@@ -137,12 +137,12 @@ def get(argv: list[str]) -> int:
     ref = None if is_key or datasets.is_name(args.name) else _parse_ref(args.name)
     with plasmid.connect(args.socket) as store, ExitStack() as held:
         found = keys.find(store, args.name) if is_key else ref
-        if isinstance(found, dict):
-            if args.output == "-" or args.output.startswith(S3):
+        if isinstance(found, dict) and not args.output.startswith(S3):
+            if args.output == "-":
                 parser.error("keys are under this one: name a new directory for them with --output")
             _copy_tree(partial(keys.copy_to, store, found), Path(args.output))
             return 0
-        if found is not None:
+        if isinstance(found, plasmid.Ref):
             _get_object(store, found, args.output)
             return 0
         with counter_progress("Fetching", store, "received_bytes"):

@@ -78,18 +78,17 @@ def _check_job(store: plasmid.Store, args: argparse.Namespace) -> plasmid.Job:
 
 
 def _is_stored(source: str) -> bool:
-    return datasets.is_name(source) or source.startswith(keys.SCHEME)
+    return datasets.is_name(source) or source.startswith((keys.SCHEME, "s3://"))
 
 
 def _copy_keys(store: plasmid.Store, args: argparse.Namespace, spool: Path) -> None:
     """Each input from keys becomes a private, read-only copy, under its key's last name."""
-    for sources in (args.input, args.snapshot):
-        for number, (name, url) in enumerate(sources):
-            if url.startswith(keys.SCHEME):
-                last = os.path.basename(url.rstrip("/"))
-                path = spool / f"keys-{name}" / (last if last.strip(".") else name)
-                keys.copy_to(store, keys.find(store, url), path, 0o555)
-                sources[number] = name, os.fspath(path)
+    for number, (name, url) in enumerate(args.input):
+        if url.startswith(keys.SCHEME):
+            last = os.path.basename(url.rstrip("/"))
+            path = spool / f"keys-{name}" / (last if last.strip(".") else name)
+            keys.copy_to(store, keys.find(store, url), path, 0o555)
+            args.input[number] = name, os.fspath(path)
 
 
 def _make_spool(args: argparse.Namespace, held: contextlib.ExitStack) -> Path:
@@ -117,7 +116,7 @@ def _take_snapshots(
     store: plasmid.Store, args: argparse.Namespace, spool: Path | None, held: contextlib.ExitStack
 ) -> dict[str, Snapshot]:
     """Puts come first, since a path that finds no room can be read where it is."""
-    puts = [(name, source) for name, source in args.input if datasets.is_name(source)]
+    puts = [(name, source) for name, source in args.input if _is_stored(source)]
     for _, path in (each for each in args.input if each not in puts):
         if not os.access(path, os.R_OK, effective_ids=True):
             os.stat(path)
@@ -130,7 +129,7 @@ def _take_snapshots(
                 f"{path} is in {source}, which must not change while its snapshot is in use"
             )
     snapshots = {}
-    for name, source in puts + sorted(args.snapshot, key=lambda it: not datasets.is_name(it[1])):
+    for name, source in puts + sorted(args.snapshot, key=lambda it: not _is_stored(it[1])):
         snapshots[name] = snapshot = take_snapshot(store, source, None, spool or "")
         held.callback(snapshot.close)
         if snapshot.note and (name, source) in args.snapshot:
@@ -235,8 +234,9 @@ def _add_input_options(parser: argparse.ArgumentParser) -> None:
         "-s",
         "--snapshot",
         metavar="NAME=SOURCE",
-        help="a directory, a name from `plasmid put` or plasmid://JOB/PREFIX, which is given as "
-        "a read-only copy in memory that all jobs on this node share; may be repeated",
+        help="a directory, a name from `plasmid put`, s3://BUCKET/PREFIX or "
+        "plasmid://JOB/PREFIX, which is given as a read-only copy in memory that all jobs on this "
+        "node share; may be repeated",
         action="append",
         default=[],
         type=_named,
@@ -245,8 +245,8 @@ def _add_input_options(parser: argparse.ArgumentParser) -> None:
         "-i",
         "--input",
         metavar="[NAME=]SOURCE",
-        help="a path, which is given as it is, or with NAME= a name from `plasmid put` or "
-        "plasmid://JOB/KEY; may be repeated",
+        help="a path, which is given as it is, or with NAME= a name from `plasmid put`, "
+        "s3://BUCKET/KEY or plasmid://JOB/KEY; may be repeated",
         action="append",
         default=[],
         type=_input,

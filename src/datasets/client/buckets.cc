@@ -8,11 +8,15 @@
 #include <map>
 
 #include "base/units.h"
+#include "client/job_listing.h"
 #include "datasets/client/apart.h"
+#include "datasets/client/job_keys.h"
 #include "datasets/client/node_tree.h"
 
 namespace plasmid {
 namespace {
+
+constexpr std::string_view kKeyScheme = "plasmid://";
 
 std::atomic<std::uint64_t> all_uploaded = 0;
 
@@ -59,28 +63,72 @@ Result<s3::Upload> upload_of(int tree, const std::string& name, std::string key)
 
 }  // namespace
 
-Result<BucketSource> BucketSource::scan(const std::string& url, std::uint64_t room,
-                                        const Step& step) {
-  Result<s3::Url> parsed = s3::Url::parse(url);
-  if (!parsed) return fail(parsed.error());
-  Result<s3::Settings> settings = s3::Settings::from_environment();
-  if (!settings) return fail(settings.error());
+bool is_bucket_url(std::string_view text) {
+  return s3::is_url(text) || text.starts_with(kKeyScheme);
+}
+
+Result<BucketSource> BucketSource::scan(Client& client, const std::string& url, std::uint64_t room,
+                                        Deadline& deadline) {
   BucketSource source;
-  source.url_ = std::move(*parsed);
-  source.settings_ = std::move(*settings);
+  source.client_ = &client;
   source.room_ = room;
   source.manifest_.label = url.substr(0, wire::kLongestLabel);
   source.manifest_.user = geteuid();
-  const auto work = [&](const Step& own) {
-    s3::Bucket bucket(source.settings_, source.url_.bucket, own);
+  const auto work = [&](s3::Readable& bucket, const Step& /*own*/) {
     return source.list(bucket).map([&](auto objects) { source.objects_ = std::move(objects); });
   };
-  if (auto listed = run_apart({}, step, work); !listed) return fail(listed.error());
-  if (source.objects_.empty()) return refuse(url, "there is no such object, and none is under it");
-  return source.make_manifest().map([&] { return std::move(source); });
+  return source.locate(url, deadline)
+      .and_then([&] { return source.visit({}, steps_within(deadline, url), work); })
+      .and_then([&]() -> Result<> {
+        if (source.objects_.empty())
+          return refuse(url, "there is no such object, and none is under it");
+        return source.make_manifest();
+      })
+      .map([&] { return std::move(source); });
 }
 
-Result<std::vector<s3::Object>> BucketSource::list(s3::Bucket& bucket) const {
+Result<> BucketSource::locate(const std::string& url, Deadline& deadline) {
+  if (s3::is_url(url)) {
+    return s3::Url::parse(url).and_then([&](const s3::Url& parsed) {
+      url_ = parsed;
+      return s3::Settings::from_environment().map([&](const auto& found) { settings_ = found; });
+    });
+  }
+  const std::string rest = url.substr(kKeyScheme.size());
+  const std::string name = rest.substr(0, rest.find('/'));
+  return client_->find_job(name, deadline.left()).map([&](const Job& job) {
+    job_ = job;
+    url_ = {id_text(job.id), rest.substr(std::min(rest.size(), name.size() + 1))};
+  });
+}
+
+std::string BucketSource::url_of(const std::string& key) const {
+  return fmt::format("{}{}/{}", job_ ? kKeyScheme : "s3://", url_.bucket, key);
+}
+
+Result<> BucketSource::visit(std::vector<int> kept, const Step& step, const Work& work) const {
+  if (job_) {
+    JobKeys keys(*client_, *job_, std::min(room_ / 32, 32 * kMiB), step);
+    return work(keys, step);
+  }
+  return run_apart(std::move(kept), step, [&](const Step& own) {
+    s3::Bucket bucket(settings_, url_.bucket, own);
+    return work(bucket, own);
+  });
+}
+
+wire::DatasetKey BucketSource::key() const {
+  KeyDigest digest;
+  digest.add(settings_.endpoint);
+  digest.add(url_of(objects_.front().key == url_.key ? url_.key : as_prefix(url_.key)));
+  for (const s3::Object& object : objects_) {
+    digest.add(object.key);
+    digest.add(fmt::format("{} {} {}", object.size, object.modified_ns, object.etag));
+  }
+  return digest.key();
+}
+
+Result<std::vector<s3::Object>> BucketSource::list(s3::Readable& bucket) const {
   const std::string prefix = as_prefix(url_.key);
   std::vector<s3::Object> objects;
   std::uint64_t room = 0;
@@ -98,8 +146,8 @@ Result<std::vector<s3::Object>> BucketSource::list(s3::Bucket& bucket) const {
     return fail(listed.error());
   }
   if (room <= room_) return objects;
-  return fail(ErrorCode::kStoreFull, fmt::format("s3://{}/{} is larger than the store's {}",
-                                                 url_.bucket, url_.key, format_size(room_)));
+  return fail(ErrorCode::kStoreFull,
+              fmt::format("{} is larger than the store's {}", manifest_.label, format_size(room_)));
 }
 
 // A key that ends with a slash stands for a directory, which has the time of the newest in it.
@@ -125,7 +173,7 @@ Result<> BucketSource::make_manifest() {
       if (!can_be_named(entry.name) || level >= wire::kMostLevels ||
           (path.ends_with('/') && object.size > 0) ||
           (!is_new && (is_file || manifest_.entries[known->second].kind == Kind::kFile))) {
-        return refuse(fmt::format("s3://{}/{}", url_.bucket, object.key),
+        return refuse(url_of(object.key),
                       "no file can have that name, or it is both a file's and a directory's");
       }
       if (is_new) manifest_.entries.push_back(std::move(entry));
@@ -141,15 +189,16 @@ Result<> BucketSource::make_manifest() {
 
 Result<bool> BucketSource::copy_to(const Destination& destination, const Step& step) const {
   bool is_sound = false;
-  const auto work = [&](const Step& own) {
-    return download(destination, own).map([&](bool is_same) { is_sound = is_same; });
+  const auto work = [&](s3::Readable& bucket, const Step& own) {
+    return download(bucket, destination, own).map([&](bool is_same) { is_sound = is_same; });
   };
-  return run_apart(destination.descriptors(), step, work).map([&] { return is_sound; });
+  return visit(destination.descriptors(), step, work).map([&] { return is_sound; });
 }
 
-// Ranges land straight in the node's files. The listings before and after show that the objects
-// were all there together.
-Result<bool> BucketSource::download(const Destination& destination, const Step& step) const {
+// Ranges land straight in the node's files. The listings before and after show that a bucket's
+// objects were all there together. A job's never change.
+Result<bool> BucketSource::download(s3::Readable& bucket, const Destination& destination,
+                                    const Step& step) const {
   const auto cannot_write = [&] {
     return os::last_error("write to " + destination.directory.string());
   };
@@ -164,8 +213,8 @@ Result<bool> BucketSource::download(const Destination& destination, const Step& 
       return part && write_at(part, bytes, place.offset + offset) ? Result<>() : cannot_write();
     };
   };
-  s3::Bucket bucket(settings_, url_.bucket, step);
-  if (Result<bool> is_same = bucket.download(objects_, open); !is_same || !*is_same) return is_same;
+  if (Result<bool> is_same = bucket.download(objects_, open); !is_same || !*is_same || job_)
+    return is_same;
   return list(bucket).map([this](const auto& again) { return again == objects_; });
 }
 
@@ -177,8 +226,7 @@ Result<> with_bucket(const std::string& text, int kept, Deadline& deadline,
   if (!settings) return fail(settings.error());
   const SourceStep step = [&](std::uint64_t bytes) -> Result<> {
     all_uploaded += bytes;
-    if (const auto ended = deadline.check()) return fail(gave_up(*ended, text));
-    return {};
+    return check_deadline(deadline, text);
   };
   return run_apart({kept}, step, [&](const SourceStep& own) {
     s3::Bucket bucket(*settings, url->bucket, own);

@@ -1,4 +1,4 @@
-// Datasets from S3, and to it.
+// Datasets from S3 or from a job's keys, and to S3.
 #pragma once
 
 #include "client/deadline.h"
@@ -8,22 +8,38 @@
 
 namespace plasmid {
 
-// An object as a file, or else all that is under its key and a slash, as a directory.
+// Whether it begins with s3:// or plasmid://.
+bool is_bucket_url(std::string_view text);
+
+// An object as a file, or else all that is under its key and a slash, as a directory. Its bucket
+// may be a job.
 class BucketSource final : public DatasetSource {
  public:
-  // Fails as soon as it has found more than `room` bytes.
-  static Result<BucketSource> scan(const std::string& url, std::uint64_t room, const Step& step);
+  // Fails as soon as it has found more than `room` bytes. `client` outlives it.
+  static Result<BucketSource> scan(Client& client, const std::string& url, std::uint64_t room,
+                                   Deadline& deadline);
 
+  // Any change to any object gives another.
+  wire::DatasetKey key() const;
   const wire::Manifest& manifest() const override { return manifest_; }
   void set_label(std::string label) { manifest_.label = std::move(label); }
   Result<bool> copy_to(const Destination& destination, const Step& step) const override;
 
  private:
-  Result<std::vector<s3::Object>> list(s3::Bucket& bucket) const;
-  Result<> make_manifest();
-  Result<bool> download(const Destination& destination, const Step& step) const;
+  using Work = std::function<Result<>(s3::Readable&, const Step&)>;
 
-  s3::Url url_;
+  Result<> locate(const std::string& url, Deadline& deadline);
+  // Of the caller's descriptors, `work` can use only `kept`.
+  Result<> visit(std::vector<int> kept, const Step& step, const Work& work) const;
+  Result<std::vector<s3::Object>> list(s3::Readable& bucket) const;
+  Result<> make_manifest();
+  Result<bool> download(s3::Readable& bucket, const Destination& destination,
+                        const Step& step) const;
+  std::string url_of(const std::string& key) const;
+
+  Client* client_ = nullptr;
+  std::optional<Job> job_;
+  s3::Url url_;  // A job's id is its bucket.
   s3::Settings settings_;
   std::uint64_t room_ = 0;
   std::vector<s3::Object> objects_;

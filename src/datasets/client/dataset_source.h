@@ -1,15 +1,55 @@
 // Anything from which a worker can load a dataset into its node.
 #pragma once
 
+#include <sodium/crypto_generichash.h>
+
 #include <filesystem>
 
-#include "base/time.h"
+#include "client/deadline.h"
 #include "datasets/client/source_file.h"
 #include "os/dataset_home.h"
 #include "os/file_desk.h"
 #include "wire/manifest.h"
 
 namespace plasmid {
+
+inline Result<> check_deadline(Deadline& deadline, const std::string& source) {
+  const std::optional<ErrorCode> ended = deadline.check();
+  return ended ? fail(gave_up(*ended, source)) : Result<>();
+}
+
+// Both must outlive it.
+inline SourceStep steps_within(Deadline& deadline, const std::string& source) {
+  return [&](std::uint64_t /*bytes*/) { return check_deadline(deadline, source); };
+}
+
+// Makes the key of a dataset that has a master copy, from all that shows a change of that.
+class KeyDigest {
+ public:
+  KeyDigest() { crypto_generichash_init(&hash_, nullptr, 0, crypto_generichash_BYTES_MIN); }
+
+  void add(Bytes bytes) {
+    const std::array<std::uint64_t, 1> length{bytes.size()};
+    for (const Bytes part : {bytes_of(length), bytes}) {
+      crypto_generichash_update(&hash_, reinterpret_cast<const std::uint8_t*>(part.data()),
+                                part.size());
+    }
+  }
+  void add(std::string_view text) { add(std::as_bytes(std::span(text))); }
+
+  // Of all so far.
+  wire::DatasetKey key() const {
+    crypto_generichash_state hash = hash_;
+    std::array<std::uint8_t, crypto_generichash_BYTES_MIN> sum{};
+    crypto_generichash_final(&hash, sum.data(), sum.size());
+    wire::DatasetKey key;
+    std::copy_n(sum.begin(), key.digest.size(), key.digest.begin());
+    return key;
+  }
+
+ private:
+  crypto_generichash_state hash_{};
+};
 
 class DatasetSource {
  public:

@@ -65,7 +65,8 @@ struct OpenTerms {
 };
 
 // As Client::open_dataset.
-Result<std::unique_ptr<Dataset::State>> open_dataset(std::shared_ptr<Session> session,
+Result<std::unique_ptr<Dataset::State>> open_dataset(Client& client,
+                                                     std::shared_ptr<Session> session,
                                                      const std::string& source, Deadline& deadline,
                                                      const OpenTerms& terms);
 // Has the node hash its copy again. False unless that is sound, and is still this one.

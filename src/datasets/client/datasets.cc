@@ -48,11 +48,24 @@ struct PutBatch {
 // One call's requests for a dataset, and its loads.
 class Opener {
  public:
-  Opener(std::shared_ptr<Session> session, std::string_view source, Deadline& deadline,
-         bool verify = true)
-      : session_(std::move(session)), source_(source), deadline_(deadline), verify_(verify) {}
+  Opener(Client& client, std::shared_ptr<Session> session, std::string_view source,
+         Deadline& deadline, bool verify = true)
+      : client_(client),
+        session_(std::move(session)),
+        source_(source),
+        deadline_(deadline),
+        verify_(verify) {}
 
   Result<Opened> open_name(const wire::DatasetKey& key) { return open(key, nullptr); }
+
+  Result<Opened> open_url() {
+    for (int load = 0; load < kMostLoads; ++load) {
+      Result<Opened> opened =
+          scan_bucket().and_then([&](const BucketSource& it) { return open(it.key(), &it); });
+      if (!opened || *opened) return opened;
+    }
+    return refuse(source_, kKeptChanging);
+  }
 
   // A master copy that keeps changing is handed over as it is, as a tool would find it anyway.
   Result<Opened> open_path(const OpenTerms& terms) {
@@ -84,12 +97,9 @@ class Opener {
     const auto put_tree = [&](SourceTree tree) {
       return tree.is_torn() ? Opened() : put_scanned(std::move(tree));
     };
-    const SourceStep step = [this](auto /*bytes*/) { return check_deadline(); };
     for (int load = 0; load < kMostLoads; ++load) {
-      Result<Opened> sealed =
-          s3::is_url(source_)
-              ? BucketSource::scan(source_, session_->capacity(), step).and_then(put_scanned)
-              : scan(Purpose::kPut).and_then(put_tree);
+      Result<Opened> sealed = is_bucket_url(source_) ? scan_bucket().and_then(put_scanned)
+                                                     : scan(Purpose::kPut).and_then(put_tree);
       if (!sealed || *sealed) return sealed;
       abandon(*session_, std::span(&ref.id, 1));
     }
@@ -109,14 +119,13 @@ class Opener {
     return without_copy(opened.error().message);
   }
 
-  Result<> check_deadline() {
-    if (const auto ended = deadline_.check()) return fail(gave_up(*ended, source_));
-    return {};
+  Result<BucketSource> scan_bucket() {
+    return BucketSource::scan(client_, source_, session_->capacity(), deadline_);
   }
 
   Result<SourceTree> scan(Purpose purpose) {
     return SourceTree::scan(source_, {purpose, session_->capacity(), session_->node_group()},
-                            [this](auto /*bytes*/) { return check_deadline(); });
+                            steps_within(deadline_, source_));
   }
 
   Opened without_copy(std::string why) const {
@@ -211,7 +220,8 @@ class Opener {
       unreported += bytes;
       if (os::now() < next_report) return {};
       call.send(wire::DatasetProgress{0, std::exchange(unreported, 0), 0});
-      Result<> usable = session_->check_usable().and_then([this] { return check_deadline(); });
+      Result<> usable =
+          session_->check_usable().and_then([this] { return check_deadline(deadline_, source_); });
       if (usable) next_report = os::now() + kBetweenReports;
       return usable;
     };
@@ -220,6 +230,7 @@ class Opener {
     return is_sound;
   }
 
+  Client& client_;
   std::shared_ptr<Session> session_;
   std::string source_;
   Deadline& deadline_;
@@ -244,10 +255,11 @@ Result<> check_put(const Session& session, std::size_t paths, const DatasetOptio
 
 bool is_dataset_name(std::string_view text) { return wire::DatasetKey::parse(text).has_value(); }
 
-Result<Opened> open_dataset(std::shared_ptr<Session> session, const std::string& source,
-                            Deadline& deadline, const OpenTerms& terms) {
-  Opener opener(std::move(session), source, deadline, terms.verify);
+Result<Opened> open_dataset(Client& client, std::shared_ptr<Session> session,
+                            const std::string& source, Deadline& deadline, const OpenTerms& terms) {
+  Opener opener(client, std::move(session), source, deadline, terms.verify);
   if (const auto key = wire::DatasetKey::parse(source)) return opener.open_name(*key);
+  if (is_bucket_url(source)) return opener.open_url();
   Result<Opened> opened = opener.open_path(terms);
   std::error_code ignored;  // The scan has made it absolute before.
   if (opened) (*opened)->given = std::filesystem::absolute(source, ignored);
@@ -268,7 +280,7 @@ Result<bool> has_sound_copy(const Dataset::State& dataset, Deadline& deadline) {
 
 Result<Dataset> Client::open_dataset(const std::string& source, const Wait& wait, bool verify) {
   Deadline deadline(wait);
-  return plasmid::open_dataset(state_->session, source, deadline, {.verify = verify})
+  return plasmid::open_dataset(*this, state_->session, source, deadline, {.verify = verify})
       .map([](Opened opened) { return Dataset(std::move(opened)); });
 }
 
@@ -305,7 +317,7 @@ Result<std::vector<std::string>> Client::put_datasets(std::span<const std::strin
     const bool has_own_label = options.label.empty() && ids.size() < options.labels.size();
     const std::string& label = has_own_label ? options.labels[ids.size()] : options.label;
     Result<Opened> one =
-        Opener(state_->session, path, deadline).put(ref, saving, label, unclaimed, batch);
+        Opener(*this, state_->session, path, deadline).put(ref, saving, label, unclaimed, batch);
     if (!one && ref.id == ObjectId{}) return fail(one.error());
     ids.push_back(ref.id);
     names.push_back(wire::name_of(ref.id, ref.owner_node).to_string());

@@ -7,6 +7,7 @@
 
 #include "base/layout.h"
 #include "client/client_state.h"
+#include "datasets/client/buckets.h"
 #include "datasets/client/dataset_state.h"
 #include "datasets/client/file_leases.h"
 #include "datasets/client/file_traits.h"
@@ -85,20 +86,16 @@ bool has_times_of_directories(const Dataset::State& dataset) {
   return true;
 }
 
-SourceStep steps_within(Deadline& deadline, const std::string& source) {
-  return [&](std::uint64_t /*bytes*/) -> Result<> {
-    if (const auto ended = deadline.check()) return fail(gave_up(*ended, source));
-    return {};
-  };
+bool has_no_path(const std::string& source) {
+  return is_dataset_name(source) || is_bucket_url(source);
 }
 
-// A further kind of source needs a DatasetSource with a key, and a way to tell that it has changed.
 Result<> check_kind(const std::string& source) {
   std::error_code error;
   const fs::file_status status = fs::status(source, error);
-  if (is_dataset_name(source) || fs::is_directory(status)) return {};
+  if (has_no_path(source) || fs::is_directory(status)) return {};
   if (source.find("://") != std::string::npos && !fs::exists(status)) {
-    return refuse(source, "a snapshot is of a directory or of a put, and cannot be of a URL yet");
+    return refuse(source, "a snapshot is of a directory, a put, s3:// or plasmid://");
   }
   if (error) return refuse(source, error.message());
   return refuse(source, "a snapshot is of a whole directory: name the one that has this file");
@@ -111,9 +108,9 @@ class Snapshot::State {
   State(std::shared_ptr<Session> session, std::string source)
       : session_(std::move(session)), source_(std::move(source)) {}
 
-  Result<> take(const SnapshotOptions& options) {
+  Result<> take(Client& client, const SnapshotOptions& options) {
     Deadline deadline(options.wait);
-    const Result<std::string> why_not = share(deadline);
+    const Result<std::string> why_not = share(client, deadline);
     if (!why_not) return fail(why_not.error());
     if (why_not->empty()) return {};
     guard_.reset();
@@ -125,7 +122,7 @@ class Snapshot::State {
     dataset_.reset();
     note = fmt::format("{} is read from {}: {}", source_,
                        path.empty() ? "a private copy" : "its master copy", *why_not);
-    return path.empty() ? copy_put(options.temporary_directory, deadline) : Result<>();
+    return path.empty() ? copy_put(client, options.temporary_directory, deadline) : Result<>();
   }
 
   Result<> check(const Wait& wait) const {
@@ -173,15 +170,14 @@ class Snapshot::State {
 
   // Gives the reason if it cannot. The copy is hashed only once it is guarded, so that no write can
   // fall between the two. If it is damaged, the next try has the node replace it first.
-  Result<std::string> share(Deadline& deadline) {
+  Result<std::string> share(Client& client, Deadline& deadline) {
     constexpr int kMostTries = 5;
-    if (std::string why = objection_to_caller(); !why.empty() && is_dataset_name(source_))
-      return why;
+    if (std::string why = objection_to_caller(); !why.empty() && has_no_path(source_)) return why;
     OpenTerms terms{false, false, [this](const SourceTree& tree) { return objection_to(tree); }};
     for (int tries = 0; tries < kMostTries; ++tries) {
       guard_.reset();
       dataset_.reset();
-      auto opened = open_dataset(session_, source_, deadline, terms);
+      auto opened = open_dataset(client, session_, source_, deadline, terms);
       if (!opened) return fail(opened.error());
       dataset_ = std::move(*opened);
       if (!dataset_->lock) return dataset_->why_no_copy;
@@ -242,8 +238,8 @@ class Snapshot::State {
     return "this process could write the node's copy";
   }
 
-  Result<> copy_put(const fs::path& parent, Deadline& deadline) {
-    const auto put = open_dataset(session_, source_, deadline, {});
+  Result<> copy_put(Client& client, const fs::path& parent, Deadline& deadline) {
+    const auto put = open_dataset(client, session_, source_, deadline, {});
     if (!put) return fail(put.error());
     NodeTree tree(**put);
     Result<std::vector<std::string>> names = tree.list();
@@ -272,7 +268,7 @@ class Snapshot::State {
 Result<Snapshot> Snapshot::take(Client& client, const std::string& source,
                                 const SnapshotOptions& options) {
   auto state = std::make_unique<State>(client.state_->session, source);
-  return check_kind(source).and_then([&] { return state->take(options); }).map([&] {
+  return check_kind(source).and_then([&] { return state->take(client, options); }).map([&] {
     return Snapshot(std::move(state));
   });
 }

@@ -2,7 +2,6 @@
 #include <dirent.h>
 #include <fcntl.h>
 #include <fmt/core.h>
-#include <sodium/crypto_generichash.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
@@ -130,22 +129,11 @@ bool can_keep_mode(unsigned mode, bool is_for_member) {
   return (mode & bits) == bits && (mode & S_ISUID) == 0;
 }
 
-wire::DatasetKey key_from(const crypto_generichash_state& so_far) {
-  crypto_generichash_state hash = so_far;
-  std::array<std::uint8_t, crypto_generichash_BYTES_MIN> sum{};
-  crypto_generichash_final(&hash, sum.data(), sum.size());
-  wire::DatasetKey key;
-  std::copy_n(sum.begin(), key.digest.size(), key.digest.begin());
-  return key;
-}
-
 }  // namespace
 
 class SourceTree::Scanner {
  public:
-  Scanner(SourceTree& tree, const Step& step) : tree_(tree), step_(step) {
-    crypto_generichash_init(&hash_, nullptr, 0, crypto_generichash_BYTES_MIN);
-  }
+  Scanner(SourceTree& tree, const Step& step) : tree_(tree), step_(step) {}
 
   Result<> scan(const fs::path& root) {
     for (fs::path above = root; above.has_filename();) {
@@ -153,12 +141,12 @@ class SourceTree::Scanner {
       above = above.parent_path();
       if (look_at(AT_FDCWD, above.c_str(), 0, status)) above_root_.push_back(identity_of(status));
     }
-    digest(root.native());
+    digest_.add(root.native());
     if (auto added = add(AT_FDCWD, root, wire::Manifest::kNoParent, 0); !added) return added;
     if (!has_file_ && !tree_.left_out_.empty()) give_up(tree_.left_out_.front());
-    tree_.key_ = key_from(hash_);
-    digest(bytes_of(directory_times_));
-    tree_.dated_key_ = key_from(hash_);
+    tree_.key_ = digest_.key();
+    digest_.add(bytes_of(directory_times_));
+    tree_.dated_key_ = digest_.key();
     tree_.settled_at_ = os::now() + longest_tick_;
     return {};
   }
@@ -179,16 +167,6 @@ class SourceTree::Scanner {
 
   bool is_put() const { return tree_.terms_.purpose == Purpose::kPut; }
   std::vector<Entry>& entries() { return tree_.manifest_.entries; }
-
-  void digest(Bytes bytes) {
-    const std::array<std::uint64_t, 1> length{bytes.size()};
-    for (const Bytes part : {bytes_of(length), bytes}) {
-      crypto_generichash_update(&hash_, reinterpret_cast<const std::uint8_t*>(part.data()),
-                                part.size());
-    }
-  }
-
-  void digest(const std::string& text) { digest(std::as_bytes(std::span(text))); }
 
   void note_route(const struct statx& status) {
     tree_.route_ = chain(tree_.route_, bytes_of(status_of(status)));
@@ -349,13 +327,13 @@ class SourceTree::Scanner {
       entry.size = version.size();
       entry.same_as = earlier_name_of(version);
       // The filesystem's name stands for the device's number, which differs between machines.
-      digest(std::as_bytes(std::span(version.status).subspan(2)));
-      digest(filesystem_of(found).name);
+      digest_.add(std::as_bytes(std::span(version.status).subspan(2)));
+      digest_.add(filesystem_of(found).name);
       note_tick(found.status);
     }
-    digest(entry.name);
-    digest(bytes_of(std::array<std::uint32_t, 4>{parent, static_cast<std::uint32_t>(entry.kind),
-                                                 entry.mode, entry.same_as}));
+    digest_.add(entry.name);
+    digest_.add(bytes_of(std::array<std::uint32_t, 4>{
+        parent, static_cast<std::uint32_t>(entry.kind), entry.mode, entry.same_as}));
     room_so_far_ += wire::Manifest::room_for(entry);
     tree_.outgrows_room_ = has_link_ && room_so_far_ > tree_.terms_.room;
     entries().push_back(std::move(entry));
@@ -402,7 +380,7 @@ class SourceTree::Scanner {
     return {};
   }
 
-  crypto_generichash_state hash_{};
+  KeyDigest digest_;
   SourceTree& tree_;
   const Step& step_;
   const gid_t overflow_group_ = os::overflow_group();

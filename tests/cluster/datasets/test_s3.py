@@ -1,21 +1,26 @@
-"""`plasmid put s3://` and `plasmid get -o s3://`. It all runs in a network namespace."""
+"""Puts, gets, snapshots and saves with s3://. It all runs in a network namespace."""
 
 import ast
+import gzip
 import os
+import re
 import signal
 import subprocess
 import sys
 import textwrap
+from functools import partial
 from pathlib import Path
 
 import pytest
 
 from plasmid import datasets
+from sites import sharing_options
 from support import (
     MIB,
     PROGRAM,
     ROOT,
     contents_of,
+    in_parallel,
     random_bytes,
     read_dataset,
     run,
@@ -36,9 +41,9 @@ TREE |= {f"odd/{name}": name.encode() for name in ODD}
 class Bucket:
     def __init__(self, server: subprocess.Popen, home: Path, socket: str) -> None:
         self.home = home
-        self._inside = ["nsenter", f"-t{server.pid}", "-U", "-n", "--preserve-credentials"]
+        self.inside = ["nsenter", f"-t{server.pid}", "-U", "-n", "--preserve-credentials"]
         self.environment = {
-            "PATH": os.environ["PATH"],
+            "PATH": f"{os.path.dirname(sys.executable)}:{os.environ['PATH']}",
             "HOME": str(home),
             "PLASMID_SOCKET": socket,
             "AWS_ENDPOINT_URL": ENDPOINT,
@@ -48,7 +53,7 @@ class Bucket:
     def boto(self, script: str) -> object:
         """Gives the value that the script prints."""
         start = "import boto3, os\ns3 = boto3.resource('s3'); bucket = s3.Bucket('lab')\n"
-        command = [*self._inside, sys.executable, "-c", start + textwrap.dedent(script)]
+        command = [*self.inside, sys.executable, "-c", start + textwrap.dedent(script)]
         done = run(*command, env=self.environment, cwd=self.home)
         assert done.returncode == 0, done.stderr
         return ast.literal_eval(done.stdout or "None")
@@ -78,7 +83,7 @@ class Bucket:
         return (self.home / "requests").read_text().splitlines()
 
     def words(self, *arguments: object) -> list[str]:
-        return [*self._inside, *map(str, [PROGRAM, *arguments])]
+        return [*self.inside, *map(str, [PROGRAM, *arguments])]
 
     def plasmid(self, *arguments: object, **variables: str) -> subprocess.CompletedProcess:
         return run(*self.words(*arguments), env=self.environment | variables, cwd=self.home)
@@ -118,20 +123,111 @@ def as_objects(prefix: str, tree: dict) -> dict[str, bytes]:
 
 def test_a_job_is_saved_to_a_bucket_whole_or_not_at_all(bucket, here):
     job = here.job("cohort")
-    saved = {"large": LARGE, "empty": b"", "small": b"GATTACA"}
-    here.put_many(saved.values(), job=job, keys=saved)
+    saved = {"empty": b"", "small": b"GATTACA", "large": LARGE}
+    for key, data in saved.items():
+        here.put(data, job=job, key=key)
     for _ in range(2):
         assert bucket.plasmid("save", "cohort", "s3://lab/night").returncode == 0
     first = bucket.contents()
     assert sum(map(len, first.values())) < len(LARGE) + MIB
-    bucket.fail("PUT -1.pack denied 99")
+    bucket.fail("PUT partNumber=2 denied 99")
     assert bucket.plasmid("save", job.id, "s3://lab/night").returncode == 1
+    assert ".pack " in next(it for it in bucket.requests() if it.startswith("PUT"))  # It was whole.
     assert bucket.contents() == first
     here.end_job(job)
     done = bucket.plasmid("load", "s3://lab/night/")
     (loaded,) = here.jobs()
     assert done.stdout == f"{loaded.id}\n"
     assert {key: here.get(ref) for key, ref in here.keys(loaded).items()} == saved
+
+
+@pytest.mark.parametrize("shares", [True, False])
+def test_many_nodes_read_a_snapshots_bytes_from_the_bucket_once(bucket, start_cluster, shares):
+    """Root has only a private copy, unless the node's is immutable."""
+    cluster = start_cluster(5, timeout="10m", **(sharing_options() if shares else {}))
+    bucket.fill({"refs/large": LARGE, "refs/deep/small": b"A"})
+
+    def read_everywhere() -> set[str]:
+        script = "cmp {R}/large objects/large && cat {R}/deep/small"
+        words = "run", "-s", "R=s3://lab/refs", "--", "sh", "-c", script
+        each = (partial(bucket.plasmid, *words, PLASMID_SOCKET=it.socket) for it in cluster.nodes)
+        return {done.stdout or done.stderr for done in in_parallel(*each)}
+
+    write_tree(bucket.home / "objects", {"large": LARGE})
+    bucket.fail()
+    assert read_everywhere() == read_everywhere() == {"A"}
+    ranges = [line for line in bucket.requests() if "bytes=" in line]
+    assert len(ranges) == len(set(ranges)) == 3 + 1
+    bucket.fill({"refs/deep/small": b"B"})
+    assert read_everywhere() == {"B"}
+
+
+def test_an_object_is_a_file_for_a_command_and_keys_are_uploaded(bucket, here):
+    bucket.fill({"reads/s7.fq": b"GATTACA"})
+    bucket.fail("GET s7.fq denied 1")
+    step = "run", "--job", "cohort", "-i", "IN=s3://lab/reads/s7.fq", "-o", "s7/out=out", "--"
+    here.job("cohort")
+    refused = bucket.plasmid(*step, "echo", "ran")
+    assert (refused.returncode, refused.stdout) == (125, "") and "403" in refused.stderr
+    assert bucket.plasmid(*step, "sh", "-c", "basename {IN} | cat - {IN} >out").returncode == 0
+    assert bucket.plasmid("get", "plasmid://cohort/s7", "-o", "s3://lab/calls").returncode == 0
+    assert bucket.contents() == {"reads/s7.fq": b"GATTACA", "calls/out": b"s7.fq\nGATTACA"}
+
+
+@pytest.mark.parametrize("stops_half_way", [False, True])
+def test_the_example_calls_the_variants_that_its_tools_call_alone(
+    bucket, start_cluster, stops_half_way
+):
+    samples = Path("/usr/share/doc/bowtie2/examples")
+    genome = gzip.decompress((samples / "reference/lambda_virus.fa.gz").read_bytes())
+    bases = b"".join(genome.splitlines()[1:])
+    files = {"ref.fa": b">right\n%b\n>left\n%b\n" % (bases[30_000:], bases[:30_000])}
+    for name in ("reads_1", "reads_2"):
+        lines = gzip.decompress((samples / f"reads/{name}.fq.gz").read_bytes()).splitlines(True)
+        files[f"{name}.fq.gz"] = gzip.compress(b"".join(lines[: 4 * 4000]))
+    bucket.fill(files)
+    alone = """bwa index ref.fa
+        for name in reads_1 reads_2; do
+            bwa mem -R "@RG\\tID:$name\\tSM:$name" ref.fa $name.fq.gz | samtools sort -o $name.bam
+        done
+        bcftools mpileup -Ou -f ref.fa reads_1.bam reads_2.bam | bcftools call -mv"""
+    expected = run("sh", "-ec", alone, cwd=write_tree(bucket.home / "alone", files), check=True)
+
+    def on_each_node(cluster, *words: object) -> None:
+        def on(rank: int, count: int = len(cluster.nodes)) -> subprocess.CompletedProcess:
+            own = {"SLURM_PROCID": str(rank), "SLURM_NTASKS": str(count)}
+            own |= {"PLASMID_SOCKET": cluster.nodes[rank].socket}
+            command = [str(word).replace("I/N", f"{rank}/{count}") for word in words]
+            done = run(*bucket.inside, *command, env=bucket.environment | own, cwd=bucket.home)
+            if done.returncode != 0:  # Or the others would wait for its keys.
+                store = cluster.connect(rank)
+                list(map(store.end_job, store.jobs()))
+            return done
+
+        for done in in_parallel(*(partial(on, rank) for rank in range(len(cluster.nodes)))):
+            assert done.returncode == 0, done.stderr
+
+    urls = [f"s3://lab/{name}" for name in ("ref.fa", "calls.vcf", *list(files)[1:])]
+    example = sys.executable, ROOT / "examples/cohort.py", "cohort", *urls, "--width", 9000
+    cluster = start_cluster(3, timeout="10m")
+    cluster.connect(0).job("cohort", detached=True)
+    if stops_half_way:
+        on_each_node(cluster, *example, "--until", "aligned")
+        on_each_node(cluster, PROGRAM, "save", "cohort", "s3://lab/night", "--part", "I/N")
+        for node in cluster.nodes:
+            node.kill()
+        bucket.fail("GET /lab/re denied 99")  # No step is run again.
+        cluster = start_cluster(2, timeout="10m")
+        on_each_node(cluster, PROGRAM, "load", "s3://lab/night", "--part", "I/N")
+    on_each_node(cluster, *example)
+
+    def records(vcf: str) -> list[str]:
+        """An indel's BQBZ depends on where bcftools began, with Plasmid or without."""
+        vcf = re.sub(r"(INDEL;.*);BQBZ=[^;]*", r"\1", vcf)
+        return [line for line in vcf.splitlines() if not line.startswith("##")]
+
+    called = bucket.boto("print(bucket.Object('calls.vcf').get()['Body'].read())").decode()
+    assert records(called) == records(expected.stdout) and len(records(called)) > 50
 
 
 def test_a_prefix_is_put_as_a_directory_and_an_object_as_a_file(bucket, here):

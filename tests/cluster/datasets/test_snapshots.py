@@ -93,7 +93,7 @@ def test_an_input_is_given_as_it_is_and_may_be_written(site):
         ("-i missing", 125, "missing: No such file"),
         ("-s R=missing", 125, "missing: No such file"),
         ("-s R=ref/genome.fa", 125, "whole directory"),
-        ("-s R=s3://bucket/refs", 125, "cannot be of a URL"),
+        ("-s R=gs://bucket/refs", 125, "is of a directory, a put, s3"),
         ("-s R=plasmid://job/refs", 125, "no job has the id or label"),
         ("-s R=. -o OUT=ref/out", 125, "must not change"),
         ("-s R=ref >ref/log", 125, "ref/log is in ref"),

@@ -4,6 +4,8 @@ import json
 
 import pytest
 
+from plasmid import InvalidArgument, datasets
+from sites import sharing_options
 from support import MIB, PROGRAM, contents_of, pattern, run, write_tree
 
 TREE = {"a": b"A", "empty": b"", "deep": None, "deep/large": pattern(1, 3 * MIB), "é ü": b"C"}
@@ -75,6 +77,40 @@ def test_a_key_makes_no_file_outside_its_directory(plasmid, here, scratch, key):
     here.put(b"A", job=here.job("cohort"), key=key)
     assert "no file can" in plasmid("get", "plasmid://cohort/top", "-o", "copy", status=1)
     assert contents_of(scratch) == {}
+
+
+@pytest.mark.parametrize("first", [0, 1])
+def test_parts_are_counted_from_zero_or_from_one(plasmid, here, first):
+    here.put(b"GATTACA", job=here.job("cohort"), key="k")
+    for command in (("save", "cohort", "night"), ("load", "night")):
+        printed = {plasmid(*command, "--part", f"{first + part}/2") for part in range(2)}
+        assert "is not I/N" in plasmid(*command, "--part", "3/2", status=2)
+    (name,) = printed
+    assert plasmid("get", f"plasmid://{name.strip()}/k") == "GATTACA"
+
+
+def test_a_snapshot_of_keys_is_shared_and_follows_them(start_cluster):
+    cluster = start_cluster(3, store="16MiB", timeout="10m", **sharing_options())
+    stores = [cluster.connect(node) for node in range(3)]
+    job = stores[0].job("cohort", copies=1)
+    tree = TREE | {"deep/large": pattern(1, 9 * MIB)}  # No store has room for it twice.
+    files = {f"s7/{name}": data for name, data in tree.items() if data is not None}
+    stores[0].put_many([*files.values(), b"B"], job=job, keys=[*files, "s70"])
+    with (
+        datasets.snapshot(stores[1], "plasmid://cohort/s7") as first,
+        datasets.snapshot(cluster.connect(1), f"plasmid://{job.id}/s7/") as second,
+        datasets.snapshot(stores[2], "plasmid://cohort/s7") as third,
+    ):
+        assert first == second and contents_of(first) == contents_of(third) == tree
+        assert stores[2].stats()["dataset_read_bytes"] == 0
+        stores[0].free([stores[0].lookup(job, key) for key in ("s7/a", "s7/deep/large")])
+        stores[0].put(b"T", job=job, key="s7/a")
+        with datasets.snapshot(stores[1], "plasmid://cohort/s7") as later:
+            assert contents_of(later) == {"a": b"T", "empty": b"", "é ü": b"C"}
+        assert contents_of(first) == tree
+    stores[0].put(b"", job=job, key="s7/../escape")
+    with pytest.raises(InvalidArgument, match="no file can"):
+        datasets.snapshot(stores[1], "plasmid://cohort/s7")
 
 
 def test_a_job_is_saved_and_loaded(plasmid, here):
