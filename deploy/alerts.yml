@@ -2,12 +2,20 @@
 groups:
   - name: plasmid
     rules:
+      # Spot machines go every day, a tenth at once, and that needs nobody.
       - alert: PlasmidNodeDown
         expr: up{job="plasmid"} == 0
-        for: 1m
-        labels: {severity: critical}
+        for: 10m
+        labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} does not answer"
+
+      - alert: PlasmidManyNodesDown
+        expr: avg(up{job="plasmid"}) < 0.75
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "only {{ $value | humanizePercentage }} of the nodes answer"
 
       - alert: PlasmidCatalogAway
         expr: sum(plasmid_catalog_away) > 0

@@ -4,14 +4,22 @@ rule_files: [alerts.yml]
 tests:
   - interval: 1m
     input_series:
-      - {series: 'up{job="plasmid",instance="a"}', values: 1 0 0 0}
-      - {series: 'up{job="plasmid",instance="b"}', values: 1 1 1 0}
+      - {series: 'up{job="plasmid",instance="a"}', values: 1 0x12}
+      - {series: 'up{job="plasmid",instance="b"}', values: 1x3 0x9}
+      - {series: 'up{job="plasmid",instance="c"}', values: 1x13}
+      - {series: 'up{job="plasmid",instance="d"}', values: 1x13}
     alert_rule_test:
       - alertname: PlasmidNodeDown
-        eval_time: 3m
+        eval_time: 12m
         exp_alerts:
-          - exp_labels: {severity: critical, job: plasmid, instance: a}
+          - exp_labels: {severity: warning, job: plasmid, instance: a}
             exp_annotations: {summary: a does not answer}
+      - {alertname: PlasmidManyNodesDown, eval_time: 8m, exp_alerts: []}
+      - alertname: PlasmidManyNodesDown
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: only 50% of the nodes answer}
 
   - interval: 1m
     input_series:

@@ -56,7 +56,7 @@ html_show_copyright = False
 SIDEBAR = {
     "Getting started": "docs/guide docs/pipelines docs/installing examples/README",
     "How-to guides": "docs/python docs/runtimes docs/datasets docs/jobs docs/durability "
-    "docs/memory docs/catalog docs/operations docs/benchmarks",
+    "docs/memory docs/catalog docs/operations docs/kubernetes docs/benchmarks",
     "Explanations": "docs/architecture docs/membership docs/failures docs/performance "
     "docs/testing journal/README",
     "Reference": "docs/guarantees docs/known-issues docs/reference/python docs/reference/cpp "

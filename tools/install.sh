@@ -100,3 +100,7 @@ case "${1:-}" in
   *) echo "usage: $0 build|wheel|docs|test|guest" >&2 && exit 2 ;;
 esac
 install_python_packages "$1"
+# Debian 12 has no Helm. Without it, the tests of the chart are skipped.
+if [[ $1 == test && ! -x .venv/helm/bin/helm ]] && command -v micromamba >/dev/null; then
+  micromamba create --quiet --yes --prefix "$PWD/.venv/helm" --channel conda-forge kubernetes-helm
+fi

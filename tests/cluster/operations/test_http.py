@@ -3,6 +3,7 @@
 import contextlib
 import json
 import os
+import re
 import socket
 import threading
 import urllib.parse
@@ -54,11 +55,9 @@ def test_promtool_passes_the_metrics_and_the_alert_rules(address):
         assert tested.returncode == 0, tested.stdout + tested.stderr
 
 
-def test_the_alert_rules_name_only_metrics_that_exist(address):
-    words = (
-        (ROOT / "deploy/alerts.yml").read_text().translate(str.maketrans("(){[", "    ")).split()
-    )
-    named = {word for word in words if word.startswith("plasmid_")}
+@pytest.mark.parametrize("file", ["alerts.yml", "dashboard.json"])
+def test_the_alert_rules_name_only_metrics_that_exist(address, file):
+    named = set(re.findall(r"plasmid_\w+", (ROOT / "deploy" / file).read_text()))
     assert named and named <= {name.partition("{")[0] for name in metrics(address)}
 
 
