@@ -5,7 +5,6 @@ with which an independent review first showed the bug. The [known issues](../../
 [the cost of all the fixes together](../runs/cost-of-1.1.md) was measured separately.
 
 ## Still open
-- [A list of datasets can wait for a member, and then again for the catalog](datasets-ls-waits-twice.md)
 - [A few of the simulator's seeds in 10,000 fail](jobs-rare-seeds-fail.md)
 - [Single puts can take the room that their readers need](store-single-puts-book-nothing.md)
 - [Every reader retains a dataset whose primary no node can take](datasets-every-reader-retains.md)
@@ -112,6 +111,7 @@ These have no fix, and are in the [failure model](../../docs/guarantees.md#failu
 ### The catalog
 
 ## Datasets
+- [A list of datasets can wait for a member, and then again for the catalog](datasets-ls-waits-twice.md)
 - [A dataset's default second copy caused `StoreFull` beside an empty disk](datasets-second-copy-could-not-spill.md)
 - [Other nodes' sweeps could fail a node's first put of a dataset](datasets-sweeps-foil-a-new-home.md)
 - [An open dataset gave later files through a link to a directory](datasets-linked-directory-was-read-live.md)

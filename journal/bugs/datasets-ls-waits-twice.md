@@ -1,6 +1,6 @@
 # A list of datasets can wait for a member, and then again for the catalog
 
-Status: open.
+Status: fixed.
 
 **Who found it.** An independent tester (a model), with the promise check.
 
@@ -9,6 +9,8 @@ If the catalog comes back just before the deadline instead, the error can name s
 
 **Cause.** The worker makes the list in steps. If no member has described some dataset, it asks the catalog again whether that was freed. That request gets a timeout of its own.
 
-**What was tried.** The later steps no longer wait for members, and none is repeated after the deadline. That left the first of them, which still waits `0.8 T` for the catalog. A fix would give the node the time at which the call began.
+**What was tried.** The later steps no longer wait for members, and none is repeated after the deadline. That left the first of them, which still waits `0.8 T` for the catalog.
 
-**Test.** `test_a_list_has_one_timeout_for_a_silent_holder_and_a_silent_catalog`, expected to fail. It takes `1.4 T`.
+**Fix.** The worker gives that step only what is left of `0.9 T`, and two ticks at least. If it gets no answer, it raises for the members that have described nothing. We had thought that the node must be told when the call began.
+
+**Test.** `test_a_list_has_one_timeout_for_a_silent_holder_and_a_silent_catalog`. It took `1.4 T`.

@@ -49,13 +49,21 @@ Homes homes_by_key(std::span<const Ref> refs) {
 Result<> seek(Session& session, Homes& unseen, InfoByKey& by_key, Deadline& deadline, Time began) {
   constexpr int kMostTries = 2;
   for (int tries = 0; !unseen.empty();) {
-    const Result<JobListing> saved = list_job(session, wire::kDatasetJob, deadline, true);
+    // A silent member may have taken most of the call's one timeout.
+    const Time late_at = began + ticks_length(session.timeout(), kGiveUpAfter);
+    const Duration left =
+        std::max(late_at - os::now(), Duration::zero()) + ticks_length(session.timeout(), kBriefly);
+    Wait wait = deadline.left();
+    wait.timeout = std::min(wait.timeout.value_or(left), left);
+    Deadline step(wait);
+    const Result<JobListing> saved = list_job(session, wire::kDatasetJob, step, true);
+    if (!saved && saved.error().code == ErrorCode::kTimeout && !deadline.check()) break;
     if (!saved) return fail(saved.error());
     const Homes unfreed = homes_by_key(saved->refs);
     if (saved->is_whole())
       std::erase_if(unseen, [&](const auto& entry) { return !unfreed.contains(entry.first); });
     // A broken connection can leave a gap in a hasty list, so only the time limits those tries.
-    const bool is_late = os::now() - began > ticks_length(session.timeout(), kGiveUpAfter);
+    const bool is_late = os::now() > late_at;
     if (unseen.empty() || is_late || (!saved->gap && tries++ == kMostTries)) break;
     InfoByKey again;
     Call call(session);

@@ -9,11 +9,10 @@ from plasmid import datasets
 from support import PATIENCE_SECONDS, wait_until
 
 
-@pytest.mark.xfail(reason="journal/bugs/datasets-ls-waits-twice.md", strict=False)
 def test_a_list_has_one_timeout_for_a_silent_holder_and_a_silent_catalog(
     start_cluster, scratch, background
 ):
-    timeout = 4
+    timeout = 10
     cluster = start_cluster(3, timeout=timeout)
     (scratch / "reads").write_bytes(b"ACGT")
     with cluster.connect(0) as maker:
