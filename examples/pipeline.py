@@ -28,7 +28,7 @@ from variants import Calls, Index, Sizes
 import plasmid
 
 NODES, WORKERS = 4, 2
-SPREAD = ray.remote(scheduling_strategy="SPREAD", retry_exceptions=[plasmid.NodeUnreachable])
+SPREAD = ray.remote(scheduling_strategy="SPREAD", retry_exceptions=True)
 
 
 @SPREAD

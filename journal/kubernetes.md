@@ -21,3 +21,4 @@ Workers on one machine see each other's `/dev/shm`. They can already read each o
 
 ## What was tried
 `test_kubernetes.py` renders the chart, and runs each container in namespaces of its own, with the users, mounts and arguments that the chart gives. It does not try cgroup limits, the hooks' order or the cluster's DNS.
+Once, by hand, a real `kube-apiserver` 1.34 with no machines accepted the chart, with and without etcd, and the manual's pod.

@@ -7,7 +7,7 @@ A later fix may have removed some. The confirmed bugs are the [known issues](../
 | What | Evidence |
 |---|---|
 | One wave in six on 600 nodes failed four tasks. One error was a false `ObjectLost`, and the others were not kept | [Separate machines](../real-machines.md) |
-| A node evicted cached copies whose owner was paused and whose home was frozen, when a stopping node offered it a last copy | `test_a_stopping_node_costs_a_paused_worker_no_possible_last_copy` failed once at 2c9bd638 on overloaded cores, and passed eight times after. The test now waits until the owner has stopped, but a second reader (a model) thinks that cause unlikely. Not traced |
+| A node evicted cached copies whose owner was paused and whose home was frozen, when a stopping node offered it a last copy | `test_a_stopping_node_costs_a_paused_worker_no_possible_last_copy` failed once at 2c9bd638 on overloaded cores, and passed eight times after. Not traced, and [not seen again in 820 runs](#the-evicted-cache) |
 | Freed objects were listed nine times, and one was served | An independent tester's run with a rack's outage. [Its likely cause is gone](../bugs/jobs-free-dies-with-its-recorders.md), and a test plays that outage |
 | A namesake may replace a member's connection, and deny that member's copies | By reading. [Fixed](../bugs/node-namesake-denies-a-copy.md) |
 | Network filesystems other than NFS and FUSE may give stale pages that another process has mapped | Not so on SMB, where [another bug was found and fixed](../bugs/datasets-smb-could-not-be-read.md). All are read past the cache |
@@ -23,7 +23,6 @@ A later fix may have removed some. The confirmed bugs are the [known issues](../
 ## Could be a false or late error, or a leftover
 | What | Evidence |
 |---|---|
-| A scatter to a frozen node raised after `1.01 T` | `test_a_scatter_from_a_nearly_full_store_waits_for_a_failed_node_only_once`, once at 2c9bd638 beside other work. Forty more runs took 0.78 to `0.97 T`, less their waits for a core |
 | Nodes stood still for up to 7 s, which gave 610 violations | The promise check, seed 5901. Probably [a draft's wait for every core](../bugs/store-new-pages-wait-for-every-core.md) |
 | Storms of resets gave false errors on starved hosts | The promise check, seeds 5201 and 5505 |
 | A scatter failed within 49 ms, just after its destination had restarted behind a cut | The promise check, `drains` 5907. Probably the check's fault |
@@ -56,3 +55,16 @@ Each had one set-up on real nodes, at c688f438 or f3d78f63, so none is ruled out
 | [A frozen owner was reported as ended](../membership.md#a-frozen-owner-that-was-once-reported-as-ended) | That run's cause stays unknown. One of its four possible causes has gone since: a node that has never had the owner now counts as silent. The simulator already failed if a primary was dropped for a living owner, and now also fails if any error says that one has ended. No seed does |
 | SIGTERM drains reached their deadline with 2 and 6 objects left, in the promise check's seeds 5304 and 5401 | Each was beside a dark machine, and that version left a silent worker's objects where they were. A node now hands on their last copies, and logs as left only their further copies, which need the worker: `test_sigterm_loses_no_object_whose_owners_node_is_paused`. Those two runs were not replayed |
 | A home did not keep its primary (2a) | Seed 9000073872 was [a bug](../bugs/drains-cancelled-drain-cost-a-home-its-primary.md). Seed 17000000116 has passed since bdb08c49, and was not traced |
+| A scatter from a nearly full store to a frozen node raised after `1.01 T`, once, with `T` at 2 s and overloaded cores | The verdict comes at `0.9 T`, as in calls with room to spare (1.803 to 1.818 s in eight runs). Only then is the frozen node's room free for the healthy node's objects, and sending those took 0.07 to 0.18 s more at a load of 160. The test subtracts only the main threads' waits for a core. Nothing was changed |
+
+## The evicted cache
+At 7203773b the test's first form, which did not wait for the worker to stop, passed 700 runs on four cores at a load of 60 to 160. So did 120 runs in which the worker stopped up to 1.5 s late, and in half of which both other nodes were paused at random for up to 2.5 s.
+
+| Guess | Why it does not explain the failure |
+|---|---|
+| The worker was still running, and answered | A worker that runs promotes those copies, since the home does not answer a new probe. The late stops show that |
+| The offer came without word of a loss | In eight traced runs the first offer always had it, and a later one without it waits for the round that the first has asked for |
+| An old pong of the home counted as an answer | `HolderProbe` takes only a pong to a ping that left after the question |
+| The owner's `HolderLost` lost a race with the offer | No such message is sent here, since the draining node makes the offers itself |
+
+What would give just that failure is a SIGCONT to both stopped processes, or the worker's death, from outside the test. Nothing shows that either happened. The test now prints the worker's state and the logs if it fails.

@@ -4,6 +4,7 @@ import contextlib
 import os
 import signal
 import time
+from pathlib import Path
 
 import pytest
 
@@ -304,7 +305,10 @@ def test_a_stopping_node_costs_a_paused_worker_no_possible_last_copy(start_clust
     cluster.nodes[2].freeze()
     cluster.nodes[0].process.terminate()
     time.sleep(16)
-    assert all(map(reader.contains, refs))
+    assert all(map(reader.contains, refs)), (
+        [Path(f"/proc/{each.pid}/stat").read_text() for each in (worker, cluster.nodes[2])],
+        [node.log.read_text() for node in cluster.nodes],
+    )
     assert cluster.nodes[0].process.poll() is None
     assert "event=staying" in cluster.nodes[0].log.read_text()
     worker.kill()
