@@ -4,6 +4,7 @@ A fault has four times. Only the outer two (`MAYBE`) can excuse an error, and on
 (`SURELY`) can demand one. A span is a pair of times.
 """
 
+import bisect
 import functools
 import itertools
 import json
@@ -328,7 +329,11 @@ class History:
         return merged((e.t[0], e.t[3]) for e in events)
 
     def stalled(self, start, end) -> float:
-        return max(covered(self.stalls(host), start, end) for host in self.hosts)
+        def near(spans):  # A starved machine has thousands.
+            first = bisect.bisect_left(spans, start, key=lambda span: span[1])
+            return spans[first : bisect.bisect_right(spans, end, key=lambda span: span[0])]
+
+        return max(covered(near(self.stalls(host)), start, end) for host in self.hosts)
 
     def stalled_share(self) -> float:
         return (
@@ -365,6 +370,8 @@ class History:
         return self.path(reader, thing.put.host, thing.worker, self.owner_end(thing, 3))
 
     def damaged(self, thing, host, start=0, end=FOREVER) -> bool:
+        if not self.flips:
+            return False
         flips = [flip for origin in (*thing.origins, None) for flip in self.flips.get(origin, [])]
         return any(
             host in (None, f.host)

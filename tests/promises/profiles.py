@@ -46,7 +46,7 @@ JOBS = ["run_job", "produce_in_job", "keep_in_job", "list_jobs", "watch_members"
 ONLY_JOBS = [*JOBS, "read_only", "read_only", "read_async", "hold", "audit", "tidy"]
 AMONG_JOBS = [*ONLY_JOBS, "produce", "keep"]
 KEYS = ["put_keys", "put_keys", "read_keys", "read_keys"]
-SHUFFLES = ["write_shuffles", "write_shuffles", "read_shuffles"]
+SHUFFLES = ["write_shuffles", "write_shuffles", "read_shuffles", "free_shuffles"]
 RANGES = ["produce_slab", "read_range", "read_ranges", "locate_many", "produce", "keep", "tidy"]
 
 CRASHES = {"kill_node": 3, "freeze_node": 3, "kill_worker": 2, "freeze_worker": 3, "drain": 2}

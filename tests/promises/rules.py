@@ -74,6 +74,7 @@ PROMISES = {
     "key_bytes": "11l, 11m",
     "one_attempt": "11n",
     "rerun_mends": "11n",
+    "shuffle_gone": "11n",
     "list_order": "V2",
     "list_says_lost": "V3",
     "list_loss_cause": "V3, V4",

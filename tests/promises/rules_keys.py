@@ -10,7 +10,7 @@ from dataclasses import dataclass, field
 
 from history import FOREVER, Thing, touching
 from profiles import PRODUCERS
-from verdict import Verdict
+from verdict import JOB_ENDED, Verdict
 
 
 @dataclass
@@ -165,6 +165,15 @@ class KeyRules(Verdict):
         self.catalog_in_time(call)
         onset = max(self.last_onset(call, call.end, self.h.hosts), min(away[-1][1], call.end))
         self.in_time("end_in_time", call, call.end, onset, "a member")
+
+    def shuffle_free(self, call):
+        self.catalog_call(call)
+
+    def freed_shuffle(self, call):
+        """For a read or a write that began after the shuffle's free had returned."""
+        self.expect("shuffle_gone", call.error, "a freed shuffle was used", call)
+        if call.error != JOB_ENDED:
+            self.write_error(call, call.error)
 
     @functools.cached_property
     def winners(self) -> dict:

@@ -81,4 +81,8 @@ KEY_CASES = [
     ("one_attempt", loser_is_read),
     ("one_attempt", lambda s, bad: (write(s, 20, 0, True), write(s, 21, 1, bad))),
     ("rerun_mends", lost_again),
+    (
+        "shuffle_gone",
+        lambda s, bad: call(s, "freed_shuffle", 20, error=None if bad else "JobEnded"),
+    ),
 ]

@@ -132,3 +132,19 @@ class TrafficOfKeys(TrafficOfJobs):
                         self.write_pieces(label, shuffle, producer, variant)
                 self.read_pieces(label, shuffle, rerun=lost)
         self.pause(0.5)
+
+    def free_shuffles(self):
+        """Frees a shuffle of its own, and tries one that any worker has freed."""
+        for label, job in self.pick_job("keyed_job"):
+            if shuffle := self.find_shuffle(label, job, f"{self.name} {now()}"):
+                self.write_pieces(label, shuffle, 0, 0)
+                with self.me.call("shuffle_free", job=label):
+                    self.store.free_shuffle(shuffle)
+                    self.board.announce_job("freed_shuffle", label, shuffle)
+        for label, shuffle in self.pick_job("freed_shuffle"):
+            with self.me.call("freed_shuffle", job=label):
+                if self.chance(0.5):
+                    self.store.write_shuffle(shuffle, 1, pieces_of(shuffle.name, 1, 0))
+                else:
+                    list(self.store.read_shuffle(shuffle, 0))
+        self.pause(2)
