@@ -33,7 +33,7 @@ class MakingRules(Verdict):
                 is_silent = h.seems_dead(call, thing.home)
                 cause = (
                     self.own_node_failed(call)
-                    or (is_silent and not thing.job)
+                    or (is_silent and not (thing.job and self.was_a_member(thing.home, call)))
                     or (self.may_open_a_share(call) and self.blames_the_catalog(call))
                     or not self.enough_nodes(call, call.host if is_silent else thing.home)
                 )
@@ -71,6 +71,10 @@ class MakingRules(Verdict):
             self.scatter_in_time(call, homes)
         elif (call.copies or 1) > 1 and call.end - call.start > self.T and call.end < h.roomy_until:
             self.copies_in_time(call, homes)
+
+    def was_a_member(self, host, call) -> bool:
+        """A scatter passes over only members. Any other name may be a mistake (3c)."""
+        return self.h.joined(self.h.lives[host][0]) < call.start
 
     def placed(self, call, thing):
         """Only a job's scatter passes a node over, and only one that is in trouble or drains."""
