@@ -27,10 +27,12 @@ def start_dask(
     node_options: Sequence[str],
     memory_limit: int,
     workers: int = 1,
+    kind: str = "plasmid.dask.Worker",
 ) -> Iterator[distributed.Client]:
     """The first worker of host 3 is named "w3". With no `store` size, this is plain Dask.
 
-    With a `memory_limit` of 0, workers neither spill nor pause.
+    With a `memory_limit` of 0, workers neither spill nor pause. `kind` is that of a worker beside
+    a node.
     """
     with contextlib.ExitStack() as cleanup:
         directory = cleanup.enter_context(launch.scratch_directory())
@@ -57,7 +59,7 @@ def start_dask(
             worker.append(f"--memory-limit={memory_limit}")
             if nodes:
                 socket = str(nodes.nodes[host].socket)
-                start(host, *worker, "--worker-class=plasmid.dask.Worker", PLASMID_SOCKET=socket)
+                start(host, *worker, f"--worker-class={kind}", PLASMID_SOCKET=socket)
             else:
                 start(host, *worker)
         _wait_until(lambda: os.path.exists(contact), processes)

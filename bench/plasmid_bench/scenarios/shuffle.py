@@ -1,5 +1,6 @@
 """One uneven table, shuffled by a column on Plasmid, on Ray Data and on Dask."""
 
+import collections
 import contextlib
 import itertools
 import time
@@ -19,7 +20,7 @@ from plasmid_bench.network import Network
 from plasmid_bench.report import BenchError, describe_rate, print_table, progress, summarize
 from plasmid_bench.workers import Worker, ask_all, ask_each
 
-_SYSTEMS = ("plasmid", "plasmid-killed", "ray-default", "ray-hash", "dask")
+_SYSTEMS = ("plasmid", "plasmid-killed", "ray-default", "ray-hash", "dask", "dask-plasmid")
 _VALUES, _KEYS = 12, 1_000_000
 _ROW_BYTES = 8 * (2 + _VALUES)
 
@@ -174,6 +175,9 @@ def _on_plasmid(
             for victim in victims:
                 network.cut(victim)
             workers = [worker for worker in workers if worker not in dead]
+            figures["producers_on_victims"] = sum(
+                n % count % nodes in victims for n in range(table.blocks)
+            )
             figures["producers_moved"] = sum(len(writes[worker]) for worker in dead)
             for tasks in (writes, reads):
                 for worker, more in _deal([n for w in dead for n in tasks.pop(w)], workers).items():
@@ -234,8 +238,9 @@ def _on_ray(
 
 
 def _on_dask(
-    network: Network, options: Namespace, table: Table, _system: str
+    network: Network, options: Namespace, table: Table, system: str
 ) -> tuple[Figures, list[Summary]]:
+    """With dask-plasmid, the same scheduler and pandas frames use our shuffle in place of P2P."""
     import dask
     import dask.dataframe as dd
     import distributed
@@ -243,9 +248,9 @@ def _on_dask(
     from plasmid_bench.dask_cluster import start_dask
 
     with contextlib.ExitStack() as stack:
-        client = stack.enter_context(
-            start_dask(network, options.nodes, None, [], 0, options.workers)
-        )
+        store = store_for(5 * options.size // options.nodes) if system != "dask" else None
+        layout = options.nodes, store, options.node_options, 0, options.workers
+        client = stack.enter_context(start_dask(network, *layout, "distributed.Worker"))
         stack.enter_context(client.as_current())
         stack.enter_context(dask.config.set({"distributed.p2p.storage.disk": False}))
         for each in (replace(table, rows=1000), table):  # The first warms it up.
@@ -255,10 +260,45 @@ def _on_dask(
             )
             distributed.wait(blocks)
             began = time.monotonic()
-            parts = client.persist(blocks.shuffle("key", shuffle_method="p2p", ignore_index=True))
+            if store:
+                parts = _shuffle_by_tasks(client, client.futures_of(blocks))
+            else:
+                shuffled = blocks.shuffle("key", shuffle_method="p2p", ignore_index=True)
+                parts = client.futures_of(client.persist(shuffled))
             distributed.wait(parts)
             seconds = time.monotonic() - began
-        return {"seconds": seconds}, client.gather(client.map(summary_of, client.futures_of(parts)))
+        return {"seconds": seconds}, client.gather(client.map(summary_of, parts))
+
+
+def _shuffle_by_tasks(client: Any, blocks: list[Any]) -> list[Any]:
+    workers = collections.defaultdict(list)
+    for worker, node in client.run(lambda: plasmid.tasks.connection().node).items():
+        workers[node].append(worker)
+    shuffle = client.submit(_make_shuffle, len(blocks), pure=False).result()
+    written = client.map(partial(_write_frame, shuffle), range(len(blocks)), blocks)
+    barrier = client.submit(len, written)
+    return [
+        client.submit(_read_frame, shuffle, number, barrier, workers=workers[node])
+        for number, node in enumerate(shuffle.nodes)
+    ]
+
+
+def _make_shuffle(count: int) -> plasmid.Shuffle:
+    store = plasmid.tasks.connection()
+    return store.shuffle(store.job("table", detached=True), "by-key", count, count)
+
+
+def _write_frame(shuffle: plasmid.Shuffle, number: int, frame: Any) -> bool:
+    import pyarrow as pa
+
+    table = pa.Table.from_pandas(frame, preserve_index=False, nthreads=1)
+    pieces = plasmid.arrow.partition(table, "key", shuffle.partitions)
+    return plasmid.tasks.connection().write_shuffle(shuffle, number, pieces)
+
+
+def _read_frame(shuffle: plasmid.Shuffle, number: int, _barrier: int) -> Any:
+    pieces = plasmid.tasks.connection().read_shuffle(shuffle, number)
+    return plasmid.arrow.concat(pieces).to_pandas(use_threads=False)
 
 
 def _frame_of(table: Table, number: int) -> Any:
