@@ -4,7 +4,9 @@ store.write_shuffle(shuffle, producer, plasmid.arrow.partition(table, "gene", sh
 table = plasmid.arrow.concat(store.read_shuffle(shuffle, partition))
 """
 
-from collections.abc import Iterable
+import bisect
+import itertools
+from collections.abc import Iterable, Iterator
 from typing import Any
 
 import numpy as np
@@ -15,6 +17,7 @@ from plasmid.errors import InvalidArgument
 
 __all__ = ["concat", "partition", "to_piece"]
 
+_TAKEN_BYTES = 64 << 20  # At once, unless one partition has more.
 _NULL = np.uint64(0x9E3779B97F4A7C15)
 _VIEWS = {pa.string_view().id: pa.large_string(), pa.binary_view().id: pa.large_binary()}
 
@@ -43,12 +46,19 @@ def partition(
             first += len(chunk)
         _mix(hashes)
     chosen = (hashes % np.uint64(partitions)).astype(np.min_scalar_type(partitions))
-    ends = np.cumsum(np.bincount(chosen, minlength=partitions)).tolist()
-    rows = pa.array(np.argsort(chosen, kind="stable"))
-    return [
-        (number, to_piece(table.take(rows[start:end])))
-        for number, (start, end) in enumerate(zip([0, *ends], ends, strict=False))
-    ]
+    starts = [0, *np.cumsum(np.bincount(chosen, minlength=partitions)).tolist()]
+    return list(enumerate(_pieces(table, pa.array(np.argsort(chosen, kind="stable")), starts)))
+
+
+def _pieces(table: pa.Table, rows: pa.Array, starts: list[int]) -> Iterator[pa.Buffer]:
+    """A take for each partition would read each cache line of a column up to eight times."""
+    most = _TAKEN_BYTES * len(table) // max(table.nbytes, 1)
+    taken, first = table.slice(0, 0), 0
+    for start, end in itertools.pairwise(starts):
+        if end > first + len(taken):
+            last = max(end, starts[bisect.bisect(starts, start + most) - 1])
+            taken, first = table.take(rows[start:last]), start
+        yield to_piece(taken.slice(start - first, end - start))
 
 
 def to_piece(table: pa.Table | pa.RecordBatch) -> pa.Buffer:

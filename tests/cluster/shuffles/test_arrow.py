@@ -61,6 +61,16 @@ def test_a_key_goes_to_one_partition_however_it_is_stored(values, kinds):
     assert partitions_of(plain[1:]) == places[1:]
 
 
+@pytest.mark.parametrize("taken", [1, 30_000, 1 << 30])
+def test_a_piece_has_only_its_own_rows_however_many_are_taken_at_once(monkeypatch, taken):
+    monkeypatch.setattr(plasmid.arrow, "_TAKEN_BYTES", taken)
+    keys = np.random.default_rng(0).zipf(1.5, 5000)
+    table = pa.table({"key": keys, "text": [f"{n:040}" for n in range(5000)], "list": [[1]] * 5000})
+    pieces = plasmid.arrow.partition(table, "key", 50)
+    assert plasmid.arrow.concat(pieces).sort_by("text").equals(table)
+    assert sum(len(piece) for _, piece in pieces) < table.nbytes + 50 * 1024
+
+
 def test_partitions_stay_the_same_across_releases():
     assert partitions_of(pa.array([1, 2, None]), 1000) == [789, 730, 535]
     assert partitions_of(pa.array(["chr1", "chrX"]), 1000) == [143, 621]
