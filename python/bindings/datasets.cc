@@ -242,7 +242,7 @@ void bind_datasets(nb::module_& module) {
   module.def("put_datasets", &put, "store"_a, "paths"_a, "copies"_a.none(), "label"_a, timeout,
              "labels"_a = nb::tuple());
   module.def("upload", &upload, "buffer"_a, "url"_a);
-  module.def("uploaded_bytes", &uploaded_bytes);
+  module.def("moved_bytes", [] { return moved_bytes().load(); });
   module.def("free_dataset", &free, "store"_a, "name"_a, timeout);
   module.def("list_datasets", &list, "store"_a, timeout);
   module.def(

@@ -70,6 +70,14 @@ nb::list put_files(nb::handle store, nb::handle job, nb::handle keys,
   return hand_over(client, blocking({}, put), how.lifetime());
 }
 
+void replace_key(nb::handle store, nb::handle object, const std::string& key, const Ref& old,
+                 const Ref& ref) {
+  Client& client = client_of(store);
+  const Job job = to_job(object);
+  const std::array writes{KeyWrite{key, ref, {}, old.id}};
+  unwrap(blocking({}, [&](const Wait& wait) { return client.write_keys(job, writes, wait); }));
+}
+
 std::string to_url(const nb::bytes& url) { return {url.c_str(), url.size()}; }
 
 // A number that does not fit gets the client's error.
@@ -147,7 +155,8 @@ void bind_jobs(nb::module_& module) {
   module.def("lookup", &look_up_key, "store"_a, "job"_a.none(), "key"_a.none(), "timeout"_a.none());
   module.def("list_keys", &list_keys, "store"_a, "job"_a.none(), "prefix"_a.none(),
              "timeout"_a.none());
-  module.def("put_files", &put_files, "store"_a, "job"_a, "keys"_a, "paths"_a, "copies"_a);
+  module.def("put_files", &put_files, "store"_a, "job"_a, "keys"_a.none(), "paths"_a, "copies"_a);
+  module.def("replace_key", &replace_key, "store"_a, "job"_a, "key"_a, "old"_a, "new"_a);
   module.def("save_job", &save_job, "store"_a, "job"_a.none(), "url"_a, "timeout"_a.none(),
              "part"_a);
   module.def("load_job", &load_job, "store"_a, "url"_a, "timeout"_a.none(), "part"_a);

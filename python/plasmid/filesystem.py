@@ -3,6 +3,7 @@
 import contextlib
 import errno
 import os
+import shutil
 import sys
 import warnings
 from collections.abc import Callable, Iterable, Iterator
@@ -41,7 +42,8 @@ def _range(ref: Ref, start: int | None, end: int | None) -> tuple[Ref, int, int]
 class PlasmidFileSystem(AbstractFileSystem):
     """`socket` is as for plasmid.connect.
 
-    Writing other bytes to a key raises FileExistsError, unless `overwrite` has it removed first.
+    Writing other bytes to a key raises FileExistsError, unless `overwrite` lets a new object take
+    the key, in one step.
     Only a key that is absent raises FileNotFoundError, which Zarr takes for an empty chunk.
     """
 
@@ -158,7 +160,13 @@ class PlasmidFileSystem(AbstractFileSystem):
     def cat_file(
         self, path: str, start: int | None = None, end: int | None = None, **options: Any
     ) -> bytes:
-        return self._read(self._ref(self._strip_protocol(path)), start, end)
+        ref = self._ref(path := self._strip_protocol(path))
+        while True:
+            try:
+                return self._read(ref, start, end)
+            except plasmid.ObjectFreed:  # It may have been overwritten.
+                if ref == (ref := self._ref(path)):
+                    raise
 
     def _read(self, ref: Ref, start: int | None, end: int | None) -> bytes:
         with self.store.get_ranges([_range(ref, start, end)])[0] as view:
@@ -169,21 +177,24 @@ class PlasmidFileSystem(AbstractFileSystem):
     ) -> None:
         super().get_file(rpath, lpath, callback, **{"block_size": _COPY_BYTES} | options)
 
-    def _write(self, path: str, put: Callable[[Job, str], object], mode: str | None) -> None:
+    def _write(self, path: str, put: Callable[[Job, str | None], Ref], mode: str | None) -> None:
         """With "create", even the same bytes are refused, unless two such calls race."""
-        path = self._strip_protocol(path)
-        if mode == "create" and self.isfile(path):
-            raise FileExistsError(errno.EEXIST, "The key exists", f"plasmid://{path}")
-        while True:
+
+        def write(job: Job, key: str) -> None:
             try:
-                self._in_job(path, put)
-                return
+                put(job, key)
             except plasmid.KeyExists as error:
                 if mode == "create" or not (mode == "overwrite" or self._overwrite):
                     refusal = _FileExists(f"{error}, or give overwrite=True")
                     refusal.ref = error.ref
                     raise refusal from None
-                self.store.free(error.ref)
+                # If another writer has come between, this is as if it had come just after.
+                _native.replace_key(self.store, job, key, error.ref, put(job, None))
+
+        path = self._strip_protocol(path)
+        if mode == "create" and self.isfile(path):
+            raise FileExistsError(errno.EEXIST, "The key exists", f"plasmid://{path}")
+        self._in_job(path, write)
 
     def _write_parts(self, path: str, parts: list[Any], mode: str | None) -> None:
         self._write(path, lambda job, key: self.store.put_joined(parts, job=job, key=key), mode)
@@ -199,8 +210,8 @@ class PlasmidFileSystem(AbstractFileSystem):
         mode: str | None = None,
         **options: Any,
     ) -> None:
-        def put(job: Job, key: str) -> None:
-            _native.put_files(self.store, job, [key], [lpath], 1)
+        def put(job: Job, key: str | None) -> Ref:
+            return _native.put_files(self.store, job, None if key is None else [key], [lpath], 1)[0]
 
         if not os.path.isdir(lpath):
             callback.set_size(size := os.path.getsize(lpath))
@@ -208,9 +219,15 @@ class PlasmidFileSystem(AbstractFileSystem):
             callback.relative_update(size)
 
     def cp_file(self, path1: str, path2: str, **options: Any) -> None:
-        if not self.isdir(path1):
-            with self.store.get(self._ref(self._strip_protocol(path1))) as view:
-                self.pipe_file(path2, view)
+        if self.isdir(path1):
+            return
+        path1, path2 = map(self._strip_protocol, (path1, path2))
+        ref = self._ref(path1)
+        with contextlib.suppress(FileNotFoundError):
+            if self._ref(path2) == ref:  # A move would then remove it.
+                raise shutil.SameFileError(f"{path1} and {path2} are the same key")
+        with self.store.get(ref) as view:
+            self.pipe_file(path2, view)
 
     def rm_file(self, path: str) -> None:
         self.store.free(self._ref(self._strip_protocol(path)))
@@ -258,9 +275,14 @@ class PlasmidFile(AbstractBufferedFile):
             self._parts.append(self.buffer.getvalue())
         # fsspec and pandas close a file in the same way after an error. Half a file would be there
         # for good, and whoever waits for its key would read it.
-        if final and sys.exception() not in (None, self._handled):
-            warnings.warn(f"{self.path} was closed by an error, and is not saved", stacklevel=2)
+        error = sys.exception()
+        is_success = isinstance(error, SystemExit) and not error.code
+        if final and error not in (None, self._handled) and not is_success:
             self.discard()
+            why = f"{self.path} was closed by {type(error).__name__}, and is not saved"
+            if isinstance(error, GeneratorExit):  # Which its caller would never see.
+                raise OSError(why)
+            warnings.warn(why, stacklevel=2)
         if final and self.autocommit:
             self.commit()
         return True

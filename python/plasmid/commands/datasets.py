@@ -12,7 +12,7 @@ from pathlib import Path
 
 import plasmid
 from plasmid import datasets
-from plasmid._native import format_size, seems_mistyped, sweep_datasets, upload, uploaded_bytes
+from plasmid._native import format_size, moved_bytes, seems_mistyped, sweep_datasets, upload
 from plasmid.commands import keys
 from plasmid.commands.common import (
     accept_loss,
@@ -149,7 +149,7 @@ def get(argv: list[str]) -> int:
             dataset = held.enter_context(datasets.open(store, args.name))
         dataset._only_read()
         if args.output.startswith(S3):
-            with signals_as_interrupts(), progress("Uploading", None, uploaded_bytes):
+            with signals_as_interrupts(), progress("Uploading", None, moved_bytes):
                 dataset._copy_to(args.output)
             return 0
         try:
@@ -174,7 +174,7 @@ def _get_object(store: plasmid.Store, ref: plasmid.Ref, path: str) -> None:
     with progress("Fetching", ref.size, lambda: store.arrived_bytes(ref)):
         view = store.get(ref)
     if path.startswith(S3):
-        with view, signals_as_interrupts(), progress("Uploading", ref.size, uploaded_bytes):
+        with view, signals_as_interrupts(), progress("Uploading", ref.size, moved_bytes):
             return upload(view, path)
     with view, _open_output(path) as file:
         write_all(file, view)

@@ -5,8 +5,8 @@ import re
 import sys
 
 import plasmid
-from plasmid.commands.common import node_parser, utf8
-from plasmid.commands.datasets import counter_progress
+from plasmid._native import moved_bytes
+from plasmid.commands.common import node_parser, progress, utf8
 from plasmid.commands.jobs import JOB_HELP, job_named
 from plasmid.commands.supervise import signals_as_interrupts
 
@@ -42,7 +42,7 @@ def save(argv: list[str]) -> int:
     with (
         signals_as_interrupts(),
         plasmid.connect(args.socket) as store,
-        counter_progress("Fetching", store, "received_bytes"),
+        progress("Saving", None, moved_bytes),
     ):
         is_whole = store.save(job_named(store, args.job), args.url, part=args.part)
     if args.part[1] > 1:
@@ -62,8 +62,10 @@ def load(argv: list[str]) -> int:
     with (
         signals_as_interrupts(),
         plasmid.connect(args.socket) as store,
-        counter_progress("Sending", store, "sent_bytes"),
+        progress("Loading", None, moved_bytes),
     ):
         job = store.load(args.url, part=args.part)
+    if args.part[1] > 1:
+        print(f"This part is loaded. The job is now labelled {job.label!r}.", file=sys.stderr)
     print(job.id)
     return 0

@@ -264,6 +264,17 @@ Result<> Loader::finish() {
   });
 }
 
+// The parts of one load find their job by this. A long label is cut between two characters.
+std::string label_while_loading(const SavedJob& saved, SavePart part) {
+  const std::string which =
+      part.count > 1 ? fmt::format(" in {} parts, {:x}", part.count, checksum_of(saved.encode()))
+                     : "";
+  const std::string label = "loading " + saved.label;
+  std::size_t end = std::min(label.size(), Job::kLongestLabel - which.size());
+  while ((static_cast<std::uint8_t>(label[end]) & 0xc0U) == 0x80) --end;
+  return label.substr(0, end) + which;
+}
+
 Result<SavedJob> read_manifest(Place& place, const std::string& url) {
   const Result<std::optional<Buffer>> manifest = place.read(kManifestName);
   if (!manifest) return fail(manifest.error());
@@ -291,10 +302,7 @@ Result<Job> Client::load(const std::string& url, const Wait& wait, SavePart part
   const bool is_shared = part.count > 1;
   JobOptions options{.wait = deadline.left(), .quota = saved->quota, .detached = is_shared};
   if (saved->copies != 0) options.copies = static_cast<std::uint32_t>(saved->copies);
-  const std::string which =
-      is_shared ? fmt::format(" in {} parts, {:x}", part.count, checksum_of(saved->encode())) : "";
-  const std::string meanwhile =
-      ("loading " + saved->label).substr(0, Job::kLongestLabel - which.size()) + which;
+  const std::string meanwhile = archive::label_while_loading(*saved, part);
   Result<Job> made = make_job(*state_->session, meanwhile, options, is_shared);
   if (!made) return made;
   archive::Loader loader(*this, *state_->session, **place, deadline, *saved, *made, part);

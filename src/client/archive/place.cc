@@ -35,6 +35,7 @@ class DirectoryPlace final : public Place {
       if (count == 0) bytes.resize(done);
       done += std::max<ssize_t>(count, 0);
     }
+    moved_bytes() += bytes.size();
     return bytes;
   }
 
@@ -92,6 +93,7 @@ class DirectoryPlace final : public Place {
   Result<> fill(const os::Fd& file, const std::string& path, std::span<const Bytes> parts) {
     Buffer gathered;
     for (Bytes rest : parts) {
+      moved_bytes() += rest.size();
       while (!rest.empty()) {
         const Bytes piece = rest.first(std::min(rest.size(), kFileStep - gathered.size()));
         rest = rest.subspan(piece.size());

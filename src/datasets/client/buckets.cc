@@ -18,8 +18,6 @@ namespace {
 
 constexpr std::string_view kKeyScheme = "plasmid://";
 
-std::atomic<std::uint64_t> all_uploaded = 0;
-
 std::string as_prefix(const std::string& key) {
   return key.empty() || key.ends_with('/') ? key : key + '/';
 }
@@ -225,7 +223,7 @@ Result<> with_bucket(const std::string& text, int kept, Deadline& deadline,
   const Result<s3::Settings> settings = s3::Settings::from_environment();
   if (!settings) return fail(settings.error());
   const SourceStep step = [&](std::uint64_t bytes) -> Result<> {
-    all_uploaded += bytes;
+    moved_bytes() += bytes;
     return check_deadline(deadline, text);
   };
   return run_apart({kept}, step, [&](const SourceStep& own) {
@@ -286,6 +284,9 @@ Result<> upload_bytes(std::span<const Bytes> parts, const std::string& url, Dead
                      });
 }
 
-std::uint64_t uploaded_bytes() { return all_uploaded; }
+std::atomic<std::uint64_t>& moved_bytes() {
+  static std::atomic<std::uint64_t> bytes = 0;
+  return bytes;
+}
 
 }  // namespace plasmid

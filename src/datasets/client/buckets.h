@@ -1,6 +1,8 @@
 // Datasets from S3 or from a job's keys, and to S3.
 #pragma once
 
+#include <atomic>
+
 #include "client/deadline.h"
 #include "datasets/client/dataset_source.h"
 #include "plasmid/client.h"
@@ -56,7 +58,7 @@ Result<> with_bucket(const std::string& text, int kept, Deadline& deadline,
 // directory's files go under the key, where there must be nothing yet.
 Result<> upload_put(const Dataset::State& put, const std::string& url, Deadline& deadline);
 Result<> upload_bytes(std::span<const Bytes> parts, const std::string& url, Deadline& deadline);
-// By this process so far, for a show of progress.
-std::uint64_t uploaded_bytes();
+// Those that this process has uploaded, saved or loaded, for a show of progress.
+std::atomic<std::uint64_t>& moved_bytes();
 
 }  // namespace plasmid

@@ -126,6 +126,35 @@ def test_a_key_keeps_its_bytes_unless_overwriting_is_asked_for(fs):
             fsspec.open(url).open()
 
 
+def test_an_overwritten_key_always_has_the_old_bytes_or_the_new(fs, here, elsewhere, background):
+    here.job("small", quota="1MiB")
+    writer = fsspec.filesystem("plasmid", overwrite=True, **elsewhere)
+    writer.pipe("small/k", b"old")
+    with pytest.raises(plasmid.StoreFull):
+        writer.pipe("small/k", bytes(2 * MIB))
+    assert fs.cat("small/k") == b"old"
+    writing = background(lambda: [writer.pipe("small/k", b"%03d" % count) for count in range(50)])
+    while not writing.done():
+        assert len(fs.cat_file("small/k")) == 3
+    writing.result()
+    assert fs.cat("small/k") == b"049" and len(here.refs(here.jobs()[1])) == 1
+
+
+def test_a_key_that_is_moved_onto_itself_stays(fs, here):
+    fs.pipe("cohort/d/k", b"GATTACA")
+    for target in (f"{here.jobs()[0].id}/d/k", "cohort/d/"):
+        with pytest.raises(OSError, match="the same key"):
+            fs.mv("cohort/d/k", target)
+    assert fs.cat("cohort/d/k") == b"GATTACA"
+
+
+def test_an_exit_with_success_is_no_error(fs):
+    with pytest.raises(SystemExit), fs.open("cohort/k", "wb") as file:
+        file.write(b"GATTACA")
+        raise SystemExit(0)
+    assert fs.cat("cohort/k") == b"GATTACA"
+
+
 def test_a_file_that_an_error_closes_is_not_saved(fs):
     with (
         pytest.warns(UserWarning, match="not saved"),
