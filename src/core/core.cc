@@ -60,15 +60,12 @@ void Core::set_time(Time now) {
 catalog::Client& Core::catalog() const { return *uplink_; }
 
 Time Core::deadline() const {
-  return std::min({deadline_of_work(), transfer_.roster().deadline(), uplink_->deadline(),
-                   enrolment_->deadline()});
-}
-
-Time Core::deadline_of_work() const {
-  if (tools_.pace.has_work() || is_round_unfinished_) return context_.now;
-  return std::min({transfer_.deadline(), admission_.deadline(), ticker_.deadline(),
-                   transfer_.bookings().deadline(), tools_.call_bookings.deadline(),
-                   jobs_->deadline(), layer_ ? layer_->deadline() : kNever});
+  if (tools_.pace.has_work() || is_round_unfinished_) return work_due_at_ = context_.now;
+  work_due_at_ = std::min({transfer_.deadline(), admission_.deadline(), ticker_.deadline(),
+                           transfer_.bookings().deadline(), tools_.call_bookings.deadline(),
+                           jobs_->deadline(), layer_ ? layer_->deadline() : kNever});
+  return std::min(
+      {work_due_at_, transfer_.roster().deadline(), uplink_->deadline(), enrolment_->deadline()});
 }
 
 bool Core::on_peer_message(PeerId link, const wire::Message& message) {
@@ -309,7 +306,7 @@ void Core::remove_worker(OwnerId id) {
 
 void Core::flush() {
   const Time now = context_.now;
-  if (deadline_of_work() <= now) ++work_done_;
+  if (work_due_at_ <= now) ++work_done_;
   uplink_->flush();
   flush_roster();
   enrolment_->flush();
@@ -434,6 +431,7 @@ std::vector<std::pair<std::string_view, std::uint64_t>> Core::stats() const {
           {"failed_reads", context_.errors.failed_reads},
           {"refusals_for_room", context_.errors.refusals_for_room + datasets.refusals_for_room},
           {"bad_blocks", context_.errors.bad_blocks},
+          {"busy_microseconds", busy_time_ / std::chrono::microseconds(1)},
           {"detached_objects", jobs_->detached_objects()},
           {"encrypts", context_.settings.encrypts ? 1 : 0},
           {"members_up", transfer_.roster().nodes().size() - transfer_.roster().closed()},

@@ -111,6 +111,8 @@ class Core {
   Time deadline() const;
   // Counts all events but the view's, which go on in an idle node.
   std::uint64_t work_done() const { return work_done_; }
+  // For stats().
+  void set_busy_time(Duration total) { busy_time_ = total; }
 
   // False for a breach of the protocol: the link must then be reset, or the worker removed.
   [[nodiscard]] bool on_peer_message(PeerId link, const wire::Message& message);
@@ -176,7 +178,6 @@ class Core {
   bool forward_to_owner(PeerId link, const wire::Message& message);
   void ask_owners_again(PeerId node);
   void tell_owners_of(PeerId holder, void (OwnerPort::*tell)(PeerId));
-  Time deadline_of_work() const;
   void flush_roster();
   void on_new_roster();
   void tick();
@@ -207,6 +208,8 @@ class Core {
   std::uint64_t next_owner_;
   bool is_round_unfinished_ = false;
   std::uint64_t work_done_ = 0;
+  mutable Time work_due_at_;  // At the last deadline().
+  Duration busy_time_{};
   Time last_call_ = Time::min();
   Time looks_for_orphans_at_ = Time::min();
   StableMap<OwnerId, Worker> workers_;

@@ -80,7 +80,8 @@ class Node final : private IoThreads::Host,
                  resources.store, threads_, core_,
                  std::bind_front(&status::Service::on_visitor, &status_)),
         workers_({os::find_group(options.group), oom_guard_, resources.are_datasets_immutable},
-                 poller_, std::move(for_workers), resources.store, core_, status_, *this),
+                 poller_, threads_.core_lock(), std::move(for_workers), resources.store, core_,
+                 status_, *this),
         disk_(resources.spill_file
                   ? std::make_unique<DiskThread>(poller_, std::move(resources.spill_file),
                                                  resources.store.bytes(), core_)
@@ -109,6 +110,7 @@ class Node final : private IoThreads::Host,
   bool has_blocking_job() { return (disk_ && disk_->is_busy()) || reloader_.is_busy(); }
   void stop() {
     const std::lock_guard lock(threads_.core_lock());
+    workers_.flush(os::now());
     dataset_files_.close();
     workers_.stop();
     core_.enrolment().leave(departure_ && departure_->outcome() == Departure::Outcome::kDrained);
@@ -224,6 +226,7 @@ class Node final : private IoThreads::Host,
   void serve(os::Poller& poller) override {
     const Time now = os::now();
     core_.set_time(now);
+    core_.set_busy_time(threads_.core_lock().held());
     poller.dispatch();
     workers_.read_hatches();
     network_.begin_round(now);

@@ -21,11 +21,12 @@ constexpr Duration kLongestUnswept = std::chrono::milliseconds(100);
 
 }  // namespace
 
-WorkerServer::WorkerServer(Options options, os::Poller& poller, os::Fd listening,
+WorkerServer::WorkerServer(Options options, os::Poller& poller, CoreLock& lock, os::Fd listening,
                            const os::StoreFile& store, Core& core, status::Service& status,
                            Host& host)
     : options_(options),
       poller_(poller),
+      lock_(lock),
       store_(store),
       core_(core),
       status_(status),
@@ -40,7 +41,7 @@ WorkerServer::WorkerServer(Options options, os::Poller& poller, os::Fd listening
 Buffer& WorkerServer::outbox(OwnerId worker) {
   Connection& connection = *connections_.at(worker);
   enlist(to_flush_, connection);
-  return connection.outbox.buffer();
+  return connection.outbox;
 }
 
 void WorkerServer::set_names(std::string names) {
@@ -51,7 +52,7 @@ void WorkerServer::set_names(std::string names) {
 
 // A worker that does not read is sent only the latest, once it does.
 void WorkerServer::send_names(Connection& connection) {
-  connection.lacks_names = connection.outbox.size() >= kAlwaysUnread;
+  connection.lacks_names = connection.unsent() >= kAlwaysUnread;
   if (!connection.lacks_names) wire::append(outbox(connection.id), wire::Members{}, names_);
 }
 
@@ -117,7 +118,7 @@ bool WorkerServer::welcome(Connection& connection, os::Fd for_mapping) {
     if (!send(page)) return false;
     connection.hatches = std::move(*hatches);
     connection.hatch = {Hatch::kToNode.of(connection.hatches.bytes()), 0};
-    connection.outbox.set_hatch({Hatch::kToWorker.of(connection.hatches.bytes()), sent});
+    connection.queue.set_hatch({Hatch::kToWorker.of(connection.hatches.bytes()), sent});
   }
   buffer.erase(buffer.begin(), buffer.begin() + static_cast<std::ptrdiff_t>(sent));
   return true;
@@ -137,9 +138,9 @@ void WorkerServer::Connection::on_ready(bool readable, bool writable) {
 }
 
 bool WorkerServer::Connection::has_room_for_replies() {
-  if (outbox.size() < kAlwaysUnread) return true;
+  if (unsent() < kAlwaysUnread) return true;
   HeapBudget& heap = server.core_.workers().at(id)->tools().heap;
-  return outbox.size() < kMostUnread && heap.take(2 * outbox.size(), HeapBudget::Use::kCalls);
+  return unsent() < kMostUnread && heap.take(2 * unsent(), HeapBudget::Use::kCalls);
 }
 
 bool WorkerServer::Connection::read(std::size_t most_unread) {
@@ -156,7 +157,7 @@ bool WorkerServer::Connection::read(std::size_t most_unread) {
     if (!note_received(inbox.receive(count, std::bind_front(&Connection::on_message, this)))) {
       return false;
     }
-    if (count < std::ssize(room) || outbox.size() >= most_unread) break;
+    if (count < std::ssize(room) || unsent() >= most_unread) break;
   }
   return true;
 }
@@ -197,6 +198,7 @@ void WorkerServer::Connection::note_traffic(std::size_t received, std::size_t se
   if (!owner->pulse().set_askers_aside()) return;
   buffered_in = os::unread_bytes(socket.get());
   buffer_out = os::most_buffered_bytes(socket.get());
+  write_counts = false;
 }
 
 void WorkerServer::Connection::hold_or_skip(const wire::Inbox::Begun& large) {
@@ -226,7 +228,7 @@ void WorkerServer::send_overview(OwnerId worker, wire::Tag tag, std::string_view
   status_.ask(node, [=, this](Result<std::string_view> text) {
     const Connection* connection = find_stable(connections_, worker);
     if (connection == nullptr) return;
-    if (connection->outbox.size() >= kMostUnread)
+    if (connection->unsent() >= kMostUnread)
       text = fail(ErrorCode::kTimeout, "too many replies are unread");
     if (text) return wire::append(outbox(worker), wire::Overview{tag}, *text);
     reject(worker, tag, text.error());
@@ -258,6 +260,7 @@ void WorkerServer::close_after_reading(Connection& connection) {
 }
 
 void WorkerServer::close(Connection& connection) {
+  writing_.wait();
   const OwnerId id = connection.id;
   core_.end_worker(id);
   const Views& views = core_.workers().at(id)->views();
@@ -332,26 +335,41 @@ bool WorkerServer::linger() {
   return has_lingered_ = spinner_.spin(last_call_, look, sched_yield);
 }
 
+// To wake a worker takes longer than most decisions. A thread that finds another writing leaves its
+// replies to that one's next round.
+void WorkerServer::write() {
+  being_written_.swap(to_flush_);
+  for (Connection& connection : being_written_) {
+    if (connection.queued == 0) connection.queue.buffer().swap(connection.outbox);
+    connection.queued = connection.queue.size();
+    connection.write_counts = true;
+    if (!has_lingered_ || connection.unsent() >= kAlwaysUnread) continue;
+    connection.hatch.open();
+    enlist(with_open_hatch_, connection);
+  }
+  std::ignore = writing_.run(lock_, [this] {
+    for (Connection& connection : being_written_)
+      connection.is_broken = !connection.queue.send(connection.socket.get());
+  });
+  while (!being_written_.empty()) take_front(being_written_).end_write();
+}
+
+void WorkerServer::Connection::end_write() {
+  if (is_broken) return server.close_after_reading(*this);
+  const std::size_t sent = std::exchange(queued, queue.size()) - queue.size();
+  note_traffic(0, write_counts ? sent : 0);
+  if (unsent() == 0) outbox.swap(queue.buffer());  // So that only one of them keeps memory.
+  if (queued == 0 && !outbox.empty()) enlist(server.to_flush_, *this);
+  if (lacks_names) server.send_names(*this);
+  socket.watch(has_room_for_replies(), queued > 0);
+}
+
 bool WorkerServer::flush(Time now) {
   listener_.on_time(now);
   if (now >= look_at_ended_at_) remove_unmapped_workers(now);
   recycler_.renew_some();
-  const bool expects_calls = std::exchange(has_lingered_, false);
-  while (!to_flush_.empty()) {
-    Connection& connection = take_front(to_flush_);
-    const std::size_t unsent = connection.outbox.size();
-    if (expects_calls && unsent < kAlwaysUnread) {
-      connection.hatch.open();
-      enlist(with_open_hatch_, connection);
-    }
-    if (connection.outbox.send(connection.socket.get())) {
-      connection.note_traffic(0, unsent - connection.outbox.size());
-      if (connection.lacks_names) send_names(connection);
-      connection.socket.watch(connection.has_room_for_replies(), connection.outbox.size() > 0);
-    } else {
-      close_after_reading(connection);
-    }
-  }
+  if (has_replies()) write();
+  has_lingered_ = false;
   const bool has_recycled = recycler_.on_time(now);
   return std::exchange(any_closed_, false) || has_recycled;
 }

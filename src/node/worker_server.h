@@ -12,6 +12,7 @@
 #include "node/memory/oom_guard.h"
 #include "node/memory/store_sweeper.h"
 #include "node/status/service.h"
+#include "node/threads/io_threads.h"
 #include "os/file_desk.h"
 #include "os/process.h"
 #include "os/store_file.h"
@@ -46,8 +47,8 @@ class WorkerServer final : public WorkerLinks {
   };
 
   // `core` and `host` are not used before the first event.
-  WorkerServer(Options options, os::Poller& poller, os::Fd listening, const os::StoreFile& store,
-               Core& core, status::Service& status, Host& host);
+  WorkerServer(Options options, os::Poller& poller, CoreLock& lock, os::Fd listening,
+               const os::StoreFile& store, Core& core, status::Service& status, Host& host);
 
   Buffer& outbox(OwnerId worker) override;
   void recycle(Reservation room) override { recycler_.add(std::move(room)); }
@@ -57,10 +58,11 @@ class WorkerServer final : public WorkerLinks {
   void set_names(std::string names);
   bool has_workers() const { return !connections_.empty(); }
 
-  // Writes. True if a worker has gone or room has come free, which gives the Core more to do.
+  // Writes, and releases the CoreLock for that. True if a worker has gone or room has come free,
+  // which gives the Core more to do.
   bool flush(Time now);
   Time deadline() const {
-    if (!with_open_hatch_.empty()) return {};  // Nothing would wake the node.
+    if (!with_open_hatch_.empty() || has_replies()) return {};  // Nothing would wake the node.
     return std::min({listener_.deadline(), recycler_.deadline(), look_at_ended_at_});
   }
 
@@ -98,6 +100,7 @@ class WorkerServer final : public WorkerLinks {
   struct Connection final : os::Poller::Handler, ListHook<Connection>, ListHook<WithOpenHatch> {
     Connection(WorkerServer& of, OwnerId worker) : server(of), id(worker) {}
     void on_ready(bool readable, bool writable) override;
+    std::size_t unsent() const { return queued + outbox.size(); }
     bool has_room_for_replies();
     // These return false if the connection must be closed. Reading stops at so many unread replies.
     bool read(std::size_t most_unread);
@@ -106,6 +109,7 @@ class WorkerServer final : public WorkerLinks {
     void hold_or_skip(const wire::Inbox::Begun& large);
     bool on_message(const wire::Message& message);
     void note_traffic(std::size_t received, std::size_t sent);
+    void end_write();
 
     WorkerServer& server;
     OwnerId id;
@@ -121,15 +125,22 @@ class WorkerServer final : public WorkerLinks {
         for_kernel;  // Its socket and files, which malloc does not see.
     os::Mapping hatches;
     Hatch hatch;  // From the worker.
-    os::SendQueue outbox;
+    // The Core appends to `outbox`, which takes the place of `queue` once that has been sent.
+    Buffer outbox;
+    os::SendQueue queue;  // Only the thread that is writing may touch this, and the next.
+    bool is_broken = false;
+    std::size_t queued = 0;  // Its size before that write.
     // How many more bytes can pass even if the worker has not run since askers were set aside.
     std::size_t buffered_in = 0;
     std::size_t buffer_out = 0;
+    bool write_counts = false;  // It began after that.
   };
 
   void accept(os::Fd socket);
   bool welcome(Connection& connection, os::Fd for_mapping);
   void send_names(Connection& connection);
+  bool has_replies() const { return !to_flush_.empty() && !writing_.is_under_way(); }
+  void write();
   void note_fork(Connection& connection);
   void note_call();
   Reply reply_to(OwnerId worker, wire::Tag tag);
@@ -143,6 +154,7 @@ class WorkerServer final : public WorkerLinks {
   Options options_;
   std::string names_;
   os::Poller& poller_;
+  CoreLock& lock_;
   const os::StoreFile& store_;
   Core& core_;
   status::Service& status_;
@@ -151,6 +163,8 @@ class WorkerServer final : public WorkerLinks {
   Listener listener_;
   StableMap<OwnerId, Connection> connections_;
   List<Connection> to_flush_;
+  List<Connection> being_written_;
+  UnlockedIo writing_;
   List<Connection, WithOpenHatch> with_open_hatch_;
   bool has_lingered_ = false;  // Before this round, so it is likely to after it.
   std::uint64_t accepted_ = 0;

@@ -19,6 +19,7 @@ from plasmid_bench.workers import ask_all
 _WORKERS = 4
 _OBJECTS_FOR_PEER = 4  # In one call, as among 1,000 nodes.
 _SMALLEST = 1000
+_CHECKED_AT_ONCE = 500
 # A job's homes forward its copies. The steward sends and commits those of detached objects.
 _KINDS = ("plain", "job of one copy", "job of two", "detached, two")
 
@@ -65,6 +66,9 @@ class _Producer:
                 self._store.scatter(buffers, homes, **self._how), buffers, strict=True
             )
 
+    def busy_seconds(self) -> float:
+        return self._store.stats()["busy_microseconds"] / 1e6
+
     def put_singly(self) -> float:
         seconds = []
         for _ in range(self._options.singles):
@@ -77,7 +81,10 @@ class _Producer:
 
     def check_and_free(self) -> bool:
         made, self._made = self._made, []
-        is_right = all(bytes(self._store.get(ref)) == bytes(buffer) for ref, buffer in made)
+        is_right = True
+        for at in range(0, len(made), _CHECKED_AT_ONCE):
+            refs, buffers = zip(*made[at : at + _CHECKED_AT_ONCE], strict=True)
+            is_right &= list(map(bytes, self._store.get_many(refs))) == list(map(bytes, buffers))
         self._store.end_job(self._job) if self._job else self._store.free([r for r, _ in made])
         return is_right
 
@@ -105,9 +112,11 @@ def run(options: Namespace) -> dict[str, object]:
                     machine.cpu_seconds(cluster.pids[:1]),
                     machine.cpu_seconds(cluster.pids),
                 )
+                busy = workers[0].ask("busy_seconds")
                 ask_all(workers, "scatter")
                 figures = {
                     "producer's CPU": (machine.cpu_seconds(cluster.pids[:1]) - own) / count,
+                    "under its lock": (workers[0].ask("busy_seconds") - busy) / count,
                     "all nodes' CPU": (machine.cpu_seconds(cluster.pids) - of_all) / count,
                     "single put": workers[0].ask("put_singly"),
                 }

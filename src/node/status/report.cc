@@ -207,6 +207,7 @@ constexpr std::array kMetrics{
     Metric{"waiting_for_room", "Calls and pushes that wait for room in the store."},
     Metric{"waiting_calls", "Calls of workers that wait for anything."},
     Metric{"late_peers", "Nodes that this one waits for, and that are silent or backed up."},
+    Metric{"busy_microseconds", "Spent on decisions, which one core at a time makes.", kCounter},
     Metric{"failed_reads", "Objects that a worker asked for and got an error for.", kCounter},
     Metric{"refusals_for_room", "Calls of workers that were refused room.", kCounter},
     Metric{

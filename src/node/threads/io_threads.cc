@@ -73,7 +73,9 @@ void IoThreads::run() {
 // The thread that moves the Core's deadline earlier is also the one that sleeps until then, so no
 // thread has to wake another.
 void IoThreads::run_once(os::Poller& poller, Time latest) {
-  if (helpers_.empty() && host_.linger()) return host_.serve(poller);
+  bool has_news = false;
+  if (helpers_.empty()) core_lock_.without_counting([&] { has_news = host_.linger(); });
+  if (has_news) return host_.serve(poller);
   const Time deadline = std::min(host_.deadline(), latest);
   core_lock_.unlock_for([&] { poller.wait(deadline); });
   host_.serve(poller);

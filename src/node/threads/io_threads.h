@@ -26,15 +26,29 @@ class CoreLock : public BriefLock {
  public:
   template <class Work>
   void unlock_for(Work work) {
-    unlock();
-    work();
-    lock();
+    without_counting([&] {
+      unlock();
+      work();
+      lock();
+    });
   }
+
+  // For how long decisions have held it. A node can do no more once that grows as fast as time.
+  Duration held() const { return held_; }
+  template <class Wait>
+  void without_counting(Wait wait) {
+    held_ += os::now() - held_since_;
+    wait();
+    held_since_ = os::now();
+  }
+
+ private:
+  Duration held_{};
+  Time held_since_ = os::now();
 };
 
-// Lets a thread move bytes in one direction of one link while it does not hold the CoreLock. The
-// work must not block, since any thread that takes away the memory or the socket waits for it to
-// finish.
+// Lets a thread move bytes in one direction of one link, or to the workers, without the CoreLock.
+// The work must not block, since any thread that takes away the memory or the socket waits for it.
 // REQUIRES of every call: the CoreLock is held.
 class UnlockedIo {
  public:
