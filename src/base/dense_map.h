@@ -23,9 +23,9 @@ class DenseMap {
   bool empty() const { return size_ == 0; }
 
   Value* find(std::uint64_t number) {
-    const auto found = blocks_.find(number / kBlockLength);
-    if (found == blocks_.end() || !found->second.has(number)) return nullptr;
-    return &*found->second.place_of(number);
+    const auto group = groups_.find(number / kGroupLength);
+    Block* block = group == groups_.end() ? nullptr : group->second.find(number / kBlockLength);
+    return block == nullptr ? nullptr : block->find(number);
   }
   const Value* find(std::uint64_t number) const {
     return const_cast<DenseMap*>(this)->find(number);
@@ -38,28 +38,25 @@ class DenseMap {
   }
 
   Value& operator[](std::uint64_t number) {
-    Block& block = blocks_.try_emplace(blocks_.end(), number / kBlockLength)->second;
-    if (block.has(number)) return *block.place_of(number);
-    ++size_;
-    block.present |= bit_of(number);
-    return *block.values.emplace(block.place_of(number));
+    Block& block = groups_[number / kGroupLength][number / kBlockLength];
+    if (block.find(number) == nullptr) ++size_;
+    return block[number];
   }
 
   // REQUIRES: it is present.
   void erase(std::uint64_t number) {
-    const auto found = blocks_.find(number / kBlockLength);
-    Block& block = found->second;
+    const auto group = groups_.find(number / kGroupLength);
     --size_;
-    block.present &= ~bit_of(number);
-    if (block.present == 0) return static_cast<void>(blocks_.erase(found));
-    block.values.erase(block.place_of(number));
-    if (block.values.size() <= block.values.capacity() / 4) block.values.shrink_to_fit();
+    if (group->second[number / kBlockLength].erase(number) &&
+        group->second.erase(number / kBlockLength)) {
+      groups_.erase(group);
+    }
   }
 
   // Calls `visit(number, value)` in order. It must not insert or erase.
   template <class Visit>
   void for_each(Visit visit) {
-    for (auto& [index, block] : blocks_) visit_block(index, block, visit);
+    for_some(0, SIZE_MAX, visit);
   }
 
   // The same from the block that has `first`, until about `count` values have been visited. Returns
@@ -67,12 +64,15 @@ class DenseMap {
   template <class Visit>
   std::optional<std::uint64_t> for_some(std::uint64_t first, std::size_t count, Visit visit) {
     std::size_t visited = 0;
-    for (auto next = blocks_.lower_bound(first / kBlockLength); next != blocks_.end(); ++next) {
-      if (visited >= count) return next->first * kBlockLength;
-      visit_block(next->first, next->second, visit);
-      visited += next->second.values.size();
+    std::optional<std::uint64_t> next;
+    for (auto at = groups_.lower_bound(first / kGroupLength); at != groups_.end() && !next; ++at) {
+      at->second.for_each(at->first, [&](std::uint64_t index, Block& block) {
+        if (index < first / kBlockLength || next) return;
+        visited < count ? block.for_each(index, visit) : void(next = index * kBlockLength);
+        visited += block.values.size();
+      });
     }
-    return std::nullopt;
+    return next;
   }
   template <class Visit>
   std::optional<std::uint64_t> for_some(std::uint64_t first, std::size_t count, Visit visit) const {
@@ -91,31 +91,44 @@ class DenseMap {
 
  private:
   static constexpr std::uint64_t kBlockLength = 64;
+  static constexpr std::uint64_t kGroupLength = kBlockLength * kBlockLength;
 
-  static std::uint64_t bit_of(std::uint64_t number) {
-    return std::uint64_t{1} << (number % kBlockLength);
-  }
+  // Only a key's lowest six bits count.
+  template <class T>
+  struct Packed {
+    T* find(std::uint64_t key) { return (present & bit_of(key)) != 0 ? &*place_of(key) : nullptr; }
+    T& operator[](std::uint64_t key) {
+      if (T* found = find(key)) return *found;
+      present |= bit_of(key);
+      return *values.emplace(place_of(key));
+    }
+    // True if that was the last.
+    bool erase(std::uint64_t key) {
+      present &= ~bit_of(key);
+      values.erase(place_of(key));
+      if (values.size() <= values.capacity() / 4) values.shrink_to_fit();
+      return present == 0;
+    }
+    template <class Visit>
+    void for_each(std::uint64_t high_bits, Visit&& visit) {
+      for (std::uint64_t left = present; T & value : values) {
+        visit((high_bits * kBlockLength) + std::countr_zero(left), value);
+        left &= left - 1;
+      }
+    }
 
-  struct Block {
+    static std::uint64_t bit_of(std::uint64_t key) { return std::uint64_t{1} << (key % 64); }
+    auto place_of(std::uint64_t key) {
+      return values.begin() + std::popcount(present & (bit_of(key) - 1));
+    }
+
     std::uint64_t present = 0;
-    std::vector<Value> values;
-
-    bool has(std::uint64_t number) const { return (present & bit_of(number)) != 0; }
-    auto place_of(std::uint64_t number) {
-      return values.begin() + std::popcount(present & (bit_of(number) - 1));
-    }
+    std::vector<T> values;
   };
+  using Block = Packed<Value>;
 
-  template <class MaybeConstBlock, class Visit>
-  static void visit_block(std::uint64_t index, MaybeConstBlock& block, Visit& visit) {
-    std::uint64_t left = block.present;
-    for (auto& value : block.values) {
-      visit((index * kBlockLength) + std::countr_zero(left), value);
-      left &= left - 1;
-    }
-  }
-
-  std::map<std::uint64_t, Block> blocks_;
+  // A tree of single blocks would be twice as deep, and miss the cache on most of its levels.
+  std::map<std::uint64_t, Packed<Block>> groups_;
   std::size_t size_ = 0;
 };
 

@@ -7,6 +7,12 @@
 namespace plasmid {
 
 NumberSet NumberSet::of(std::span<const std::uint64_t> numbers) {
+  std::vector<std::uint64_t> sorted;
+  if (!std::ranges::is_sorted(numbers)) {
+    sorted.assign(numbers.begin(), numbers.end());
+    std::ranges::sort(sorted);
+    numbers = sorted;
+  }
   NumberSet set;
   for (std::size_t i = 0; i < numbers.size();) {
     const std::uint64_t word = numbers[i] / kWordBits;

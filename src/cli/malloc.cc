@@ -19,8 +19,10 @@ namespace {
 using plasmid::CountedHeap;
 using plasmid::HeapTally;
 
+// glibc keeps it in the word before the block, above three flags. malloc_usable_size() would also
+// read the next block's, which misses the cache.
 std::size_t size_with_header(void* block) {
-  return block == nullptr ? 0 : malloc_usable_size(block) + sizeof(std::size_t);
+  return block == nullptr ? 0 : static_cast<const std::size_t*>(block)[-1] & ~std::size_t{7};
 }
 
 void* counted(void* block) {

@@ -164,15 +164,14 @@ void Slice::count_settled(ReadTarget& target) {
   call_.on_settled(target, unsettled_ == 0 || settled_.size() > size() / 16);
 }
 
+// Parcels are granted in order, so the first that is under way stands for all.
 WaitReason Slice::wait_reason(std::size_t most) const {
-  WaitReason worst;
-  const auto waits = [](const auto& read) { return read && read->wait_reason(); };
-  for (const auto& read : reads_ | std::views::filter(waits) | std::views::take(most)) {
-    worst.consider(read->wait_reason());
-  }
-  for (const Parcel& parcel :
-       parcels_ | std::views::filter(&Parcel::run) | std::views::take(most)) {
-    worst.consider(parcel.wait_reason());
+  while (arrived_ < parcels_.size() && parcels_[arrived_].run() == nullptr) ++arrived_;
+  WaitReason worst = arrived_ < parcels_.size() ? parcels_[arrived_].wait_reason() : WaitReason();
+  for (auto read = reads_.begin(); read != reads_.end() && most > 0; ++read) {
+    const WaitReason reason = *read ? (*read)->wait_reason() : WaitReason();
+    worst.consider(reason);
+    if (reason) --most;
   }
   return worst;
 }

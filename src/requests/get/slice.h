@@ -81,6 +81,7 @@ class Slice final : private Reader {
   std::size_t unsettled_;
   bool has_begun_ = false;
   std::vector<SliceParcel> parcels_;  // Those of each holder lie together.
+  mutable std::size_t arrived_ = 0;   // At least so many of the first parcels have left their runs.
   std::size_t under_way_ = 0;         // Of `parcels_`.
   std::vector<OwnerWait> owners_;
   std::vector<std::unique_ptr<Read>> reads_;  // Empty, or a place for each target.
