@@ -20,6 +20,26 @@ wire::Route route_to(const Session& session, OwnerId owner) {
   return {owner, session.address(), is_share ? RefKind::kOfJob : RefKind::kOfWorker};
 }
 
+// The ids are fetched before the seal, so that a caller who gives up on the seal knows which
+// objects to free.
+void ask_for_numbers(Call& call, std::size_t count, const Saving& saving) {
+  call.mark_local();
+  // A Job from a cluster of one node says one copy, whatever the job itself has.
+  const bool is_up_to_job = saving.asked_for < saving.copies ||
+                            (wire::is_made_by_worker(saving.job) && saving.copies == 1);
+  call.send(wire::AskShare{0, saving.job, is_up_to_job ? 0 : saving.copies, count});
+}
+
+Result<> take_numbers(Call& call, std::span<Ref> refs, const Address& node, Deadline& deadline) {
+  return call.wait_for<wire::ShareNumbers>(deadline).map([&](auto numbers) {
+    for (std::uint64_t number = numbers.first; Ref & ref : refs) {
+      ref.id = {numbers.share, number++};
+      ref.owner_node = node;
+      ref.kind = RefKind::kOfJob;
+    }
+  });
+}
+
 }  // namespace
 
 void Session::add_unclaimed(const void* put, std::span<const Ref> refs) {
@@ -81,6 +101,7 @@ NewObjects::~NewObjects() {
   // Cancel first, so that no offer of an object can follow the owner's order to drop it.
   call_.cancel();
   // Numbers that stay unused would keep their share open.
+  if (numbering_) return numbering_->cancel();
   if (step_ != Step::kSealed && (refs_.empty() || !refs_.front().is_of_job())) return;
   std::vector<ObjectId> ids(refs_.size());
   std::ranges::transform(refs_, ids.begin(), &Ref::id);
@@ -109,23 +130,11 @@ Error Saving::describe(const Failure& failure, const ObjectId& object) const {
                       object.to_string(), failure.node.to_string(), label)};
 }
 
-// The ids are fetched before the seal, so that a caller who gives up on the seal knows which
-// objects to free.
 Result<> name_in_job(Session& session, std::span<Ref> refs, const Saving& saving,
                      Deadline& deadline) {
   Call call(session);
-  call.mark_local();
-  // A Job from a cluster of one node says one copy, whatever the job itself has.
-  const bool is_up_to_job = saving.asked_for < saving.copies ||
-                            (wire::is_made_by_worker(saving.job) && saving.copies == 1);
-  call.send(wire::AskShare{0, saving.job, is_up_to_job ? 0 : saving.copies, refs.size()});
-  return call.wait_for<wire::ShareNumbers>(deadline).map([&](auto numbers) {
-    for (std::uint64_t number = numbers.first; Ref & ref : refs) {
-      ref.id = {numbers.share, number++};
-      ref.owner_node = session.address();
-      ref.kind = RefKind::kOfJob;
-    }
-  });
+  ask_for_numbers(call, refs.size(), saving);
+  return take_numbers(call, refs, session.address(), deadline);
 }
 
 std::uint64_t NewObjects::count_staged() const {
@@ -141,15 +150,17 @@ void NewObjects::ask_for_room(std::uint64_t page_size, wire::Tag scatter) {
     sizes.push_back(ref.size);
     if (ref.home != session_.address()) staged_bytes += Layout(ref.size).footprint();
   }
+  if (saving_.is_in_job()) ask_for_numbers(numbering_.emplace(session_), refs_.size(), saving_);
   call_.send(wire::Allocate{0, page_size, count_staged(), scatter, staged_bytes, saving_.job},
              sizes);
   step_ = Step::kDrafted;
 }
 
 Result<std::span<const wire::Outcome>> NewObjects::wait_for_room(Deadline& deadline) {
-  if (saving_.is_in_job()) {
-    const Result<> named = name_in_job(session_, refs_, saving_, deadline);
+  if (numbering_) {
+    const Result<> named = take_numbers(*numbering_, refs_, session_.address(), deadline);
     if (!named) return fail(named.error());
+    numbering_.reset();
   }
   return call_.wait_for<wire::Done>(deadline, refs_.size());
 }

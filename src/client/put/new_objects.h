@@ -98,6 +98,7 @@ class NewObjects {
 
   Session& session_;
   Call call_;
+  std::optional<Call> numbering_;  // In a job, it is asked for together with the room.
   std::vector<Ref> refs_;
   Saving saving_;
   Step step_ = Step::kNew;
