@@ -47,15 +47,24 @@ Three things were not obvious.
 - **An unasked piece measures no latency.** It comes with its offer, and would teach the windows that the peer is no distance away.
 - **Pieces overtake messages** that do not fit in a frame. An unasked piece must not overtake its offer.
 
-The cost is that all holders of credit may send at once: up to 16 MiB by default, where a window is about 1 MiB. They go back to grants only if TCP takes half a tick to deliver.
-**So a lone read waits longer on a slow link that many senders fill with small scatters.** Sixty nodes scattered batches of 100 KB to one for 7 s, at 100 Mbit/s, in one run of each row.
+### Credit and the window
+At first all holders of credit could send at once: up to 16 MiB by default, where a window is about 512 KiB. They went back to grants only if TCP took half a tick to deliver.
+So a lone get waited 120 ms (median) while sixty nodes filled its 100 Mbit/s link with batches of 100 KB, and 188 ms with batches of 40 KB, whose queue stayed just below that limit.
 
-| `--inflight` | Scatters | Their median and longest, s | A lone get's median and longest, ms |
-|---|--:|---|---|
-| 1 MiB, which has no credit, and a window of a quarter of the usual | 884 | 0.49, 0.55 | 12, 43 |
-| 64 MiB | 883 | 0.27, 1.21 | 120, 277 |
+| Sign on which credit stops | Verdict |
+|---|---|
+| A slow lone read | Not built. It would also stop credit in `cohort`, whose reads are slow for want of cores, and the first read still waits |
+| TCP's round trip | Not built. A busy peer delays its acknowledgement by up to 40 ms, so only a queue of over 50 ms shows |
+| One-way delay, by the kernel's timestamps | Not built. It needs two clocks' drift, and the simulator could not run it |
+| **The bytes that were in flight together** | Built |
 
-Stopping credit after a slow lone read would mend that, but would also stop it in `cohort`, whose reads are slow for want of cores. The receiver needs a sign that only the network gives, such as TCP's round trip. That was not built.
+The last needs no sign of the network alone, which we had taken for granted. `Credited` says how long the sender has held the `Credit`, so the receiver knows the round trip, and by Little's law the bytes in flight.
+A node that is short of cores has long round trips but few bytes in them. Credit is renewed only while those bytes fit the window, and no offer waits for it. Without the second rule the queue would swing, since credit comes back as soon as grants alone fill the link.
+
+With batches of 40 KB the lone get now takes 49 ms (longest 142, from 595), and as many scatters get through. That is the window of grants: 512 KiB take 42 ms. With `--inflight 1MiB`, whose window is a quarter of that, it takes 15 ms. These are single runs.
+One burst from all holders of credit can still queue a quarter of the budget, once.
+
+The unit test found a second fault. Each batch that lacked credit raised its sender's wish, so after a busy spell the first 40 senders got the whole pool, in lumps of up to ten batches. A lack that the receiver has caused no longer counts.
 
 ## Fewer exchanges
 - **Gathers join** by Nagle's rule, if a holder's answers take twice as long as its quickest did. So a holder that is only far delays nothing, and a get of one object never waits.

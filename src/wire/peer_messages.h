@@ -139,7 +139,8 @@ struct Credit {
 struct Credited {
   static constexpr std::uint32_t kKind = 721;
   std::int64_t sent;
-  std::uint64_t returned = 0;
+  std::uint32_t returned = 0;
+  std::uint32_t held_us = 0;  // Since that Credit came. The rest of its age is a round trip.
 };
 
 inline constexpr std::uint64_t kMostCredit = 1 << 20;  // Of one connection.

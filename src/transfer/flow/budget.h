@@ -210,6 +210,7 @@ template <class Member>
 class RoundRobin {
  public:
   void join(Member& member) { enlist(ring_, member); }
+  bool empty() const { return ring_.empty(); }
 
   // Calls `step(member)` until the window is full or no member can move. False if it stopped at the
   // budget's ceiling. A member that has missed turns gets longer ones, which make up for at most

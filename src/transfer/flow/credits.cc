@@ -29,7 +29,23 @@ bool Credits::Account::on_credited(const wire::Credited& said) {
   unspent_ -= said.returned;
   release(said.returned);
   heard_at_ = std::min(Time(Duration(std::max<std::int64_t>(said.sent, 0))), all_.context_.now);
+  round_trip_ = all_.context_.now - heard_at_ - std::chrono::microseconds(said.held_us);
   return true;
+}
+
+void Credits::Account::on_landed(std::uint64_t size) {
+  release(wire::credit_for(size));
+  all_.round_trip_ = round_trip_;
+  all_.in_flight_ = all_.in_flight() + size;
+  all_.landed_at_ = all_.context_.now;
+}
+
+// With steady arrivals this comes to their rate times their round trip, as in Little's law.
+std::uint64_t Credits::in_flight() const {
+  const Duration since = context_.now - landed_at_;
+  if (since >= round_trip_) return 0;
+  const double left = 1 - (in_seconds(since) / in_seconds(round_trip_));
+  return static_cast<std::uint64_t>(static_cast<double>(in_flight_) * left);
 }
 
 void Credits::Account::note_lack(std::uint64_t size) {
@@ -38,8 +54,10 @@ void Credits::Account::note_lack(std::uint64_t size) {
 }
 
 // Even no more bytes are news, since they date the leases of the next pieces.
-void Credits::Account::top_up() {
-  if (wanted_ == 0) return;
+void Credits::Account::top_up(bool link_has_room) {
+  // Its lack meanwhile is no sign that it needs more.
+  if (!link_has_room) wanted_ = std::min(wanted_, kLeastCredit);
+  if (!link_has_room || wanted_ == 0) return;
   const std::uint64_t fair = all_.pool() / (all_.count_ + 1);
   const std::uint64_t whole = std::max(std::min(wanted_, fair), kLeastCredit);
   std::uint64_t more = whole - std::min(whole, lent_);

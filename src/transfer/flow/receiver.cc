@@ -136,11 +136,17 @@ void Receiver::land(PeerId link, const wire::Piece& piece, std::uint64_t checksu
     inlet.in_flight.reset();
     inlet.ListHook<Owing>::unlink();
   }
-  if (ends_batch && !congestion_.limit()) inlet.credit.top_up();
+  if (ends_batch) inlet.credit.top_up(may_give_credit());
   for (std::size_t lane = 0; lane < kLanes; ++lane) {
     if (!inlet.queues[lane].wants.empty()) turns_[lane].join(inlet.queues[lane]);
   }
   if (want != nullptr) want->on_piece(landed);
+}
+
+// Credit would pass the offers that wait for the window.
+bool Receiver::may_give_credit() const {
+  return !primaries_wait_ && !congestion_.limit() &&
+         credits_.in_flight() < window(Lane::kPrimaries).size();
 }
 
 void Receiver::note_latency(Queue& queue, Duration latency) {
@@ -260,6 +266,7 @@ void Receiver::flush() {
       moved = moved || step.kind == Step::Kind::kMoved;
       return step;
     });
+    if (static_cast<Lane>(lane) == Lane::kPrimaries) primaries_wait_ = !turns_[lane].empty();
     if (under_ceiling) continue;
     first_lane_ = moved ? lane + 1 : lane;
     return;

@@ -117,6 +117,7 @@ class Receiver {
                                     std::uint64_t surcharge);
   void grant(Queue& queue, Want& want, const Range& range, Window& window);
   static std::uint8_t stripe_for(Inlet& inlet, const Want& want, const Range& range);
+  bool may_give_credit() const;
   void note_latency(Queue& queue, Duration latency);
   Duration time_to_stall(const Inlet& inlet) const;
   void add_stripes(Inlet& inlet);
@@ -132,6 +133,7 @@ class Receiver {
   std::array<Window, kLanes> windows_;
   std::array<RoundRobin<Queue>, kLanes> turns_;
   std::size_t first_lane_ = 0;
+  bool primaries_wait_ = false;  // For their window, since the last flush.
   Time read_at_ = Time::min();  // The latest grant for a read that may fill the link, and its lane.
   Lane read_lane_ = Lane::kLargeReads;
   Pool<Granted> pool_;

@@ -159,9 +159,9 @@ class Sender final : private Server {
     std::size_t yielding_grants = 0;
     std::size_t striped_grants = 0;          // Void if there are no `stripes`.
     std::optional<std::size_t> grant_limit;  // What the peer was last told.
-    std::uint64_t standing_credit = 0;
+    std::uint32_t standing_credit = 0;
     Time credited_at;
-    std::optional<wire::Credited> unsent_echo;
+    std::optional<std::int64_t> unsent_echo;  // Of the last Credit.
     SpillBuffers::Reader spilled;
     boost::intrusive::list<Sent> unacknowledged;  // Owned. On all connections, oldest first.
     QueueLimit queue_limit;

@@ -13,7 +13,7 @@ void Sender::on_credit(PeerId peer, const wire::Credit& credit) {
   Outlet& outlet = find_or_make(outlets_, peer, *this, peer);
   outlet.standing_credit += credit.bytes;
   outlet.credited_at = context_.now;
-  outlet.unsent_echo = wire::Credited{credit.sent};
+  outlet.unsent_echo = credit.sent;
   if (credit.is_recall != 0)
     peers_.send(peer, wire::Credited{credit.sent, std::exchange(outlet.standing_credit, 0)});
 }
@@ -28,8 +28,12 @@ std::uint32_t Sender::plan_offers(PeerId peer, std::uint64_t credit, bool have_l
 
 void Sender::offer_with_bytes(PeerId peer, const wire::Offer& offer) {
   Outlet& outlet = *outlets_.at(peer);
-  outlet.standing_credit -= wire::credit_for(offer.ref.size);
-  if (const auto echo = std::exchange(outlet.unsent_echo, {})) peers_.send_with_next(peer, *echo);
+  outlet.standing_credit -= static_cast<std::uint32_t>(wire::credit_for(offer.ref.size));
+  if (const auto echo = std::exchange(outlet.unsent_echo, {})) {
+    const std::int64_t held = (context_.now - outlet.credited_at) / std::chrono::microseconds(1);
+    const auto held_us = static_cast<std::uint32_t>(std::min<std::int64_t>(held, UINT32_MAX));
+    peers_.send_with_next(peer, wire::Credited{*echo, 0, held_us});
+  }
   peers_.send_with_next(peer, offer);
   const auto length = static_cast<std::uint32_t>(offer.ref.size);
   outlet.grants.push_back({.object = offer.ref.id, .block = 0, .length = length, .unit = kUnasked});

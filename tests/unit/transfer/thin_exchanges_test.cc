@@ -166,11 +166,104 @@ TEST_F(GivingCredit, AThousandSendersShareAQuarterOfTheBudgetAndIdleOnesGiveItBa
   pass(kTicksPerTimeout);
   EXPECT_EQ(earn_credit(1001), 0);
   EXPECT_EQ(take<wire::Credit>(sent_to(2)).at(0).is_recall, 1);
-  EXPECT_FALSE(hear(2, encoded(wire::Credited{0, all})));
+  EXPECT_FALSE(hear(2, encoded(wire::Credited{0, static_cast<std::uint32_t>(all)})));
   EXPECT_TRUE(hear(2, encoded(wire::Credited{0, 128 * kKiB})));
   EXPECT_GT(earn_credit(1001), 0);
   reset(3);
   EXPECT_GT(earn_credit(1000), 0);
+}
+
+// Sixty senders scatter to node 0, each again after a pause. Their bytes queue for its one link.
+class SharingALink : public CoreFixture {
+ protected:
+  static constexpr std::uint32_t kSize = 100 * kKiB;
+  static constexpr Duration kCrossing = milliseconds(8);  // At 100 Mbit/s.
+
+  SharingALink() : CoreFixture(64 * kMiB, 64 * kMiB) {}
+
+  // Gives the longest queue in the second half of that time, in bytes.
+  std::uint64_t run(Duration time, Duration pause) {
+    std::size_t longest = 0;
+    with_credit_ = without_credit_ = 0;
+    for (const Time end = now_ + time; now_ < end;) {
+      for (int number = 2; number < 62; ++number) act(number, pause);
+      if (now_ > end - (time / 2)) longest = std::max(longest, link_.size());
+      pass_time(kCrossing);
+      if (!link_.empty()) deliver(link_.front().first, link_.front().second);
+    }
+    return longest * kSize;
+  }
+
+  int with_credit_ = 0;
+  int without_credit_ = 0;
+
+ private:
+  struct Scatterer {
+    Ref ref;
+    Time next_at;
+    std::uint64_t credit = 0;
+    std::optional<wire::Credited> echo;
+    Time credited_at;
+  };
+
+  void act(int number, Duration pause) {
+    Scatterer& sender = senders_[number];
+    answer_pings(number);
+    if (!take<wire::Grant>(sent_to(number)).empty()) link_.emplace_back(number, false);
+    for (const wire::Credit& credit : take<wire::Credit>(sent_to(number))) {
+      sender.credit += credit.bytes;
+      sender.echo = wire::Credited{credit.sent};
+      sender.credited_at = now_;
+    }
+    if (!take<wire::Stored>(sent_to(number)).empty()) {
+      store_.drop(*store_.find(sender.ref.id), ErrorCode::kObjectFreed, Proof::kFreed);
+      sender.next_at = now_ + (pause * (60 + number) / 60);
+    }
+    if (sender.next_at > now_) return;
+    sender.next_at = kNever;
+    sender.ref = ref_of(++objects_, kSize);
+    ++(sender.credit < kSize ? without_credit_ : with_credit_);
+    if (sender.credit < kSize) return offer(number, Offer::kLacksCredit);
+    sender.credit -= kSize;
+    sender.echo->held_us =
+        static_cast<std::uint32_t>((now_ - sender.credited_at) / std::chrono::microseconds(1));
+    link_.emplace_back(number, true);
+    ++with_credit_;
+  }
+  void offer(int number, std::uint32_t held) {
+    const Ref& ref = senders_[number].ref;
+    const auto queue = wire::QueueId{ref.id.number};
+    ASSERT_TRUE(hear(number, encoded(Offer{ref, held, wire::Keep::kScattered, queue})));
+  }
+  void deliver(int number, bool is_unasked) {
+    link_.pop_front();
+    if (is_unasked) {
+      ASSERT_TRUE(hear(number, encoded(*senders_[number].echo)));
+      offer(number, Offer::kWithBytes);
+    }
+    const wire::Piece piece{
+        .length = kSize, .lease_age_ms = 0, .needs_ack = 0, .is_unasked = is_unasked};
+    ASSERT_TRUE(transfer_.receiver().match(peer(number), {&piece, 1}));
+    land(number, piece, senders_[number].ref.checksum);
+  }
+
+  std::map<int, Scatterer> senders_;
+  std::deque<std::pair<int, bool>> link_;  // Each piece's sender, and whether it is unasked.
+  std::uint64_t objects_ = 0;
+};
+
+TEST_F(SharingALink, CreditStopsWhileItIsFullAndThenComesBack) {
+  using std::chrono::seconds;
+  for (int times = 0; times < 2; ++times) {
+    run(seconds(6), seconds(1));
+    run(seconds(2), seconds(1));
+    EXPECT_GT(with_credit_, 60);
+    EXPECT_EQ(without_credit_, 0);
+    // Grants alone may queue two windows of twelve such pieces. Credit would queue all sixty.
+    run(seconds(2), {});
+    EXPECT_LE(run(seconds(2), {}), 24 * kSize);
+    EXPECT_EQ(with_credit_, 0);
+  }
 }
 
 // Node 0 scatters to node 2.
