@@ -182,6 +182,12 @@ class Peers {
   // As its latest word about a copy had it.
   std::optional<std::uint64_t>& incarnation(PeerId id) { return at(id).incarnation; }
 
+  // A peer that has lately scattered to this node is probably still filling its own link.
+  void note_scatter(PeerId id) { at(id).scattered_at = context_.now; }
+  bool is_scattering(PeerId id) const {
+    return at(id).scattered_at > context_.now - context_.settings.timeout;
+  }
+
   void send_encoded(PeerId link, Bytes messages) { extend(outbox(link), messages); }
   template <class M>
   void send(PeerId link, const M& message) {
@@ -200,7 +206,7 @@ class Peers {
   // The same at any time. The caller must know that something will follow, if that matters.
   template <class M>
   void send_with_next(PeerId id, const M& message) {
-    wire::append(held_[id], message);
+    wire::append(id == kSelf ? to_self_ : wire::with_room(held_[id]), message);
   }
   void send_piece(PeerId id, wire::Piece piece, std::uint64_t offset) {
     send_held(id);
@@ -237,6 +243,7 @@ class Peers {
     wire::Rack rack{};
     std::uint32_t exchanges = 0;
     std::optional<std::uint64_t> incarnation{};
+    Time scattered_at = Time::min();
   };
 
   Peer& at(PeerId id) { return peers_[static_cast<std::size_t>(id)]; }

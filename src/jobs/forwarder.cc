@@ -202,7 +202,8 @@ void Forwarder::start(Batch& batch, const Partners::Choice& choice) {
     const OwnerId share = object.ref.id.owner;
     if (order->items.empty() || order->items.back().ref.id.owner != share) {
       cluster_.shares.describe_to(to, share);
-      if (const wire::WriteTerm* term = log_.term_of(share)) cluster_.peers.send(to, *term);
+      if (const wire::WriteTerm* term = log_.term_of(share))
+        cluster_.peers.send_with_next(to, *term);
     }
     objects.push_back(place);
     order->items.push_back({object.ref, to});

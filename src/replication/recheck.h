@@ -4,10 +4,10 @@
 #pragma once
 
 #include <cstdint>
-#include <deque>
 #include <functional>
 #include <optional>
 
+#include "base/fifo.h"
 #include "ownership/holder/leases.h"
 #include "store/store.h"
 #include "transfer/flow/spill_buffers.h"
@@ -46,7 +46,7 @@ class Recheck final : private RestoreWaiter {
   std::function<void()> wake_;
   std::optional<Restored> restored_;
   SpillBuffers::Reader reader_;
-  std::deque<wire::Grant> wanted_;  // The blocks from `on_disk_` on, for the reader.
+  Fifo<wire::Grant, 1> wanted_;  // The blocks from `on_disk_` on, for the reader.
   std::uint32_t in_memory_ = 0;
   std::uint32_t on_disk_ = 0;
   bool has_failed_ = false;  // A read of the disk.

@@ -278,7 +278,7 @@ bool Worker::on_seal(const wire::In<wire::Seal>& seal) {
     if (goes_on) continue;
     owner_->add_holder(home);
     transfer.roster().shares().describe_to(home, ref.id.owner);
-    if (is_chained) transfer.peers().send(home, term);
+    if (is_chained) transfer.peers().send_with_next(home, term);
   }
   if (call != nullptr) call->on_sending();
   return start<PushRequest>(

@@ -22,6 +22,8 @@ class Reservation {
   ~Reservation();
 
   Extent extent() const { return extent_; }
+  // REQUIRES: it is neither staged nor an alias.
+  Reservation take_front(std::uint64_t bytes);
   // Tells Admission that work has been done after which it will be released.
   void note_progress() const;
 

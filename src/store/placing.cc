@@ -45,6 +45,17 @@ std::optional<Reservation> Store::reserve(std::uint64_t size, std::uint64_t alig
   return std::nullopt;
 }
 
+std::optional<Reservation> Store::reserve_hole(std::uint64_t bytes) {
+  const std::optional<Extent> extent = allocator_.allocate(bytes);
+  return extent ? std::optional(hold(*extent)) : std::nullopt;
+}
+
+Reservation Reservation::take_front(std::uint64_t bytes) {
+  if (bytes == extent_.length) return std::move(*this);
+  extent_ = {extent_.offset + bytes, extent_.length - bytes};
+  return {*store_, {extent_.offset - bytes, bytes}, held_since_};
+}
+
 Reservation Store::hold(Extent extent) {
   count_pinned(epoch_, static_cast<std::int64_t>(extent.length));
   return {*this, extent, epoch_};

@@ -21,6 +21,7 @@ auto place_in(Leaf& leaf, const SortedPairs::Pair& pair) {
 
 template <class Word>
 std::optional<SortedPairs::Pair> SortedPairs::Part<Word>::at_least(const Pair& pair) const {
+  if (empty()) return std::nullopt;
   const auto next = leaves_.upper_bound(pair);
   const Leaf& leaf = std::prev(next)->second;
   if (const auto found = place_in(leaf, pair); found != leaf.end()) return *found;
@@ -29,6 +30,7 @@ std::optional<SortedPairs::Pair> SortedPairs::Part<Word>::at_least(const Pair& p
 
 template <class Word>
 std::optional<SortedPairs::Pair> SortedPairs::Part<Word>::below(const Pair& pair) const {
+  if (empty()) return std::nullopt;
   const auto at = std::prev(leaves_.upper_bound(pair));
   const auto found = place_in(at->second, pair);
   if (found != at->second.begin()) return *std::prev(found);

@@ -36,6 +36,8 @@ class SortedPairs {
    private:
     using Leaf = std::vector<std::pair<Word, Word>>;
 
+    bool empty() const { return leaves_.size() == 1 && leaves_.begin()->second.empty(); }
+
     // Each leaf is sorted, and has the pairs from its key up to the next key. Only the first, whose
     // key is the least possible, can be empty.
     std::map<Pair, Leaf> leaves_{{Pair{}, Leaf{}}};

@@ -85,6 +85,8 @@ class Store {
 
   // Reserves an extent for an object of `size`, evicting cache if it must. It may be an alias.
   std::optional<Reservation> reserve(std::uint64_t size, std::uint64_t alignment = kGranule);
+  // Only a hole will do. It is for several objects: see Reservation::take_front().
+  std::optional<Reservation> reserve_hole(std::uint64_t bytes);
   // Whether there is heap for `count` more copies, and `beside` bytes for what fills them. Evicts
   // cache for its entries if it must.
   bool make_entries(std::uint64_t count, HeapBudget::Use use, std::uint64_t beside = 0);

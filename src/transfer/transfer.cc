@@ -194,6 +194,7 @@ bool Transfer::on_push_message(PeerId peer, const wire::Message& message) {
   const wire::Cases cases{
       [&](const wire::Offer& offer) {
         if (wire::is_placement(offer.keep)) restorer_.try_again(offer.ref.id);
+        if (offer.keep == wire::Keep::kScattered) peers_.note_scatter(peer);
         if (!arrivals_.on_offer(peer, offer)) return false;
         if (offer.held == wire::Offer::kLacksCredit)
           receiver_.note_lack_of_credit(peer, offer.ref.size);

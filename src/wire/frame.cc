@@ -4,13 +4,10 @@
 #include <utility>
 
 #include "base/check.h"
-#include "base/units.h"
 #include "wire/codec.h"
 
 namespace plasmid::wire {
 namespace {
-
-constexpr std::size_t kKeptBuffer = 2 * kKiB;  // A node may have a thousand links.
 
 bool is_sound(const FrameHeader& header) {
   return header.header_check == header.expected_header_check() &&
@@ -63,7 +60,7 @@ bool FrameReader::mark_filled(std::size_t count) {
 bool FrameReader::start_frame(const FrameHeader& header) {
   header_ = header;
   const Bytes in_lead = Bytes(lead_).subspan(sizeof header_);
-  body_.resize(header_.body_size());
+  with_room(body_).resize(header_.body_size());
   body_filled_ = std::min(in_lead.size(), body_.size());
   std::ranges::copy(in_lead.first(body_filled_), body_.begin());
   const std::size_t used = std::min(header_.head_size(), kLeadSize);
@@ -97,21 +94,20 @@ std::size_t FrameReader::land_payload(std::size_t count) {
     piece_filled_ = 0;
     sink_.on_landed(piece);
   }
-  recycle(body_, kKeptBuffer);
+  body_ = Buffer();
   header_ = {};
   body_filled_ = pieces_landed_ = 0;
   return count;
 }
 
 FrameWriter::Unsent FrameWriter::rest_of_frame() const {
-  return {Bytes(head_).subspan(head_sent_), std::span(payload_).subspan(payload_sent_)};
+  return {Bytes(head_).subspan(head_sent_), payload_};
 }
 
 FrameWriter::Unsent FrameWriter::unsent() {
   if (rest_of_frame().empty()) {
-    recycle(head_, kKeptBuffer);
-    payload_.clear();
-    head_sent_ = payload_sent_ = 0;
+    head_ = Buffer();
+    head_sent_ = 0;
     if (!messages_.empty() || !pieces_.empty()) start_frame();
   }
   return rest_of_frame();
@@ -121,19 +117,18 @@ std::size_t FrameWriter::mark_sent(std::size_t count) {
   const std::size_t of_head = std::min(count, head_.size() - head_sent_);
   head_sent_ += of_head;
   for (count -= of_head; count > 0;) {
-    Extent& extent = payload_[payload_sent_];
+    Extent& extent = payload_.front();
     const std::uint64_t sent = std::min(count, extent.length);
     extent = {extent.offset + sent, extent.length - sent};
     count -= sent;
-    if (extent.length == 0) ++payload_sent_;
+    if (extent.length == 0) payload_.pop_front();
   }
   return rest_of_frame().empty() ? std::exchange(without_ack_, 0) : 0;
 }
 
 void FrameWriter::start_frame() {
   FrameHeader header{};
-  head_.reserve(kLeadSize);
-  head_.resize(sizeof header);
+  with_room(head_).resize(sizeof header);
   header.pieces = move_pieces_to_frame();
   header.message_bytes = move_messages_to_frame();
   header.body_check = checksum_of(Bytes(head_).subspan(sizeof header));
@@ -171,7 +166,7 @@ std::uint32_t FrameWriter::move_messages_to_frame() {
   extend(head_, waiting.first(size));
   messages_framed_ += size;
   if (messages_framed_ == messages_.size()) {
-    recycle(messages_, kKeptBuffer);
+    messages_ = Buffer();
     messages_framed_ = 0;
   }
   return static_cast<std::uint32_t>(size);

@@ -12,12 +12,12 @@
 #include <array>
 #include <boost/container/static_vector.hpp>
 #include <cstdint>
-#include <deque>
 #include <limits>
 #include <span>
 #include <vector>
 
 #include "base/bytes.h"
+#include "base/fifo.h"
 #include "wire/codec.h"
 #include "wire/route.h"
 
@@ -30,6 +30,13 @@ inline constexpr std::size_t kMostPiecesInFrame = 256;
 inline constexpr std::uint64_t kUsualFrame = 256 << 10;
 inline constexpr std::uint64_t kLongFrame = 700 << 10;
 inline constexpr std::size_t kMostMessageBytesInFrame = 131072;
+
+// An idle link keeps no buffer. All take one of this size from malloc, which gives the last one
+// that was freed, and so the one that is in cache.
+inline Buffer& with_room(Buffer& buffer) {
+  buffer.reserve(1024);
+  return buffer;
+}
 
 // Answers a Grant: the oldest unanswered one, unless it overtakes some.
 struct Piece {
@@ -131,7 +138,7 @@ class FrameWriter {
     bool empty() const { return head.empty() && payload.empty(); }
   };
 
-  Buffer& messages() { return messages_; }
+  Buffer& messages() { return with_room(messages_); }
   void add_piece(Piece piece, std::uint64_t offset) { pieces_.push_back({piece, offset}); }
 
   // For a link that carries no urgent message.
@@ -159,12 +166,11 @@ class FrameWriter {
   std::uint64_t enough_payload_ = kUsualFrame;
   Buffer messages_;
   std::size_t messages_framed_ = 0;
-  std::deque<Queued> pieces_;
+  Fifo<Queued, 4> pieces_;
 
   Buffer head_;
   std::size_t head_sent_ = 0;
-  std::vector<Extent> payload_;
-  std::size_t payload_sent_ = 0;
+  Fifo<Extent, 4> payload_;
   std::size_t without_ack_ = 0;
 };
 

@@ -423,6 +423,7 @@ void Detector::look_for_stall(const Record& record, std::vector<PeerId>& links) 
 std::vector<PeerId> Detector::tick() {
   std::vector<PeerId> stalled;
   suspects_.clear();
+  failing_.clear();
   ticked_ = context_.now;
   // A crowd that has heard of this node's slowness speaks less often.
   const bool is_known_slow = roster_.membership().is_congested(context_.settings.self);
@@ -440,7 +441,9 @@ std::vector<PeerId> Detector::tick() {
       if (owner) node_at(node).owners.erase(*owner);
       return;
     }
-    if (discount_tick(record)) return;
+    const bool is_discounted = discount_tick(record);
+    if (!owner && (is_absent(node) || has_timed_out(node, Time::min()))) failing_.push_back(node);
+    if (is_discounted) return;
     if (rations && record.due <= context_.ticks) look_at_path(record.node);
     if (!owner && is_suspect(node)) suspects_.push_back(node);
     look_for_stall(record, stalled);

@@ -188,6 +188,8 @@ class Detector {
   std::vector<PeerId> tick();
   // The nodes that were suspect at the last tick.
   const std::vector<PeerId>& suspects() const { return suspects_; }
+  // Those that had then timed out, or were absent.
+  const std::vector<PeerId>& failing() const { return failing_; }
   bool idle() const { return watched_.empty(); }
 
  private:
@@ -310,6 +312,7 @@ class Detector {
   Time ticked_ = Time::min();
   Time slow_pong_ = Time::min();  // When the last pong from any node came, if it was slow.
   std::vector<PeerId> suspects_;
+  std::vector<PeerId> failing_;
 };
 
 // Held while pieces are on their way to or from a peer, whose failure would strand their credit.

@@ -180,8 +180,9 @@ void Shares::describe_to(PeerId peer, const Share& share) {
     described_ = {};
     describe_again_at_ = context_.now + context_.settings.timeout;
   }
-  if (share.is_described() && described_.emplace(peer, share.id).second)
-    send_description(peer, share);
+  if (!share.is_described() || !described_.emplace(peer, share.id).second) return;
+  if (share.has_ended) return send_description(peer, share);
+  peers_.send_with_next(peer, wire::Describe{share.route(), share.job, share.opened_at});
 }
 
 // A description alone would tell of an ended job as of a living one.

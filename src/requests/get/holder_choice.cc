@@ -18,8 +18,7 @@ void HolderChoice::add(const Ref& ref) {
   const std::uint32_t home = number_of(transfer_.peers().id_of(ref.home));
   holders_[home].bytes_at_home += ref.size;
   const PeerId second = transfer_.fetcher().second_holder_of(ref);
-  objects_.push_back({home, second == kSelf ? home : number_of(second), ref.home == ref.owner_node,
-                      transfer_.peers().address(second) == ref.owner_node});
+  objects_.push_back({home, second == kSelf ? home : number_of(second)});
   if (ref.home != ref.owner_node) ++scattered_;
   has_choice_ = has_choice_ || second != kSelf;
 }
@@ -42,14 +41,18 @@ void HolderChoice::assign(Object& object, std::uint32_t holder) {
 // The second takes the holder that has more left. An exchange that another gather has open breaks a
 // tie.
 void HolderChoice::cover() {
-  for (Holder& holder : holders_) holder.is_well = transfer_.fetcher().is_well(holder.peer);
   const bool are_scattered = 2 * scattered_ > objects_.size();
+  for (Holder& holder : holders_) {
+    holder.is_well = transfer_.fetcher().is_well(holder.peer);
+    holder.is_spared = are_scattered && transfer_.peers().is_scattering(holder.peer);
+  }
   for (Object& object : objects_) {
     const Holder& home = holders_[object.home];
-    const bool spares_home = are_scattered && object.was_put_at_home;
-    const bool spares_second = are_scattered && object.was_put_at_second && home.is_well;
+    const Holder& second = holders_[object.second];
+    const bool spares_home = home.is_spared && !second.is_spared;
+    const bool spares_second = second.is_spared && !home.is_spared && home.is_well;
     if ((home.bytes_at_home >= kWorthAnExchange && !spares_home) || spares_second ||
-        !holders_[object.second].is_well) {
+        !second.is_well) {
       object.second = object.home;
     } else if (!home.is_well || spares_home) {
       object.home = object.second;

@@ -4,7 +4,8 @@
 // ref names two holders, the objects go to as few as a greedy vertex cover finds. See
 // journal/thin-exchanges.md.
 //
-// The node that has scattered objects is asked for none that another has: it had to send them all.
+// A node that is scattering is asked for no scattered object that another has: the job waits for
+// it.
 #pragma once
 
 #include <boost/container/small_vector.hpp>
@@ -22,6 +23,7 @@ class HolderChoice {
     std::uint64_t bytes_at_home = 0;
     bool is_asked = false;
     bool is_well = false;
+    bool is_spared = false;
   };
 
   HolderChoice(Transfer& transfer, std::size_t objects) : transfer_(transfer) {
@@ -40,8 +42,6 @@ class HolderChoice {
   struct Object {
     std::uint32_t home;
     std::uint32_t second;
-    bool was_put_at_home = false;
-    bool was_put_at_second = false;
   };
 
   std::uint32_t number_of(PeerId peer);

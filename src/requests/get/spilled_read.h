@@ -26,7 +26,7 @@ class SpilledRead final : public Request,
 
   Ref ref_;
   Time since_;  // When the worker's call began.
-  std::deque<wire::Grant> wanted_;
+  std::vector<wire::Grant> wanted_;
   SpillBuffers::Reader reader_;
 };
 

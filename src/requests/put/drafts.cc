@@ -104,8 +104,12 @@ Allocated Drafts::try_allocate() {
   std::vector<wire::Outcome> offsets;
   spaces.reserve(sizes_.size());
   offsets.reserve(sizes_.size());
+  // They all leave soon and in about this order, so their holes join at once.
+  const bool is_run = !some_stay_ && sizes_.size() > 1 && alignment_ == kGranule;
+  std::optional<Reservation> run = is_run ? store_.reserve_hole(needed_) : std::nullopt;
   for (const std::uint64_t size : sizes_) {
-    std::optional<Reservation> space = store_.reserve(size, alignment_);
+    std::optional<Reservation> space =
+        run ? run->take_front(Layout(size).footprint()) : store_.reserve(size, alignment_);
     if (!space)
       return short_of_holes(needed_ + alignment_ - kGranule, Layout(size).footprint(alignment_));
     if (staged_) store_.mark_staged(*space);

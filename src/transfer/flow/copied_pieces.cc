@@ -20,8 +20,7 @@ void CopiedPieces::Backlog::add(Pin copy, std::uint64_t length, const SharedQueu
 }
 
 void CopiedPieces::Backlog::on_copied(std::size_t pieces) {
-  const auto count = static_cast<std::ptrdiff_t>(std::min(pieces, pins_.size()));
-  pins_.erase(pins_.begin(), pins_.begin() + count);
+  for (; pieces > 0 && !pins_.empty(); --pieces) pins_.pop_front();
 }
 
 // A peer that acknowledges what it cannot have read must not unpin it.
@@ -29,7 +28,6 @@ void CopiedPieces::Backlog::settle() {
   if (!is_linked() || !pins_.empty()) return;
   all_.budget_.give_back(Direction::kSending, std::exchange(bytes_, 0));
   all_.shared_queue_.on_passed(place_);
-  pins_.shrink_to_fit();
   in_flight_.reset();
   unlink();
 }

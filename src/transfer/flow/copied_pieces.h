@@ -9,8 +9,7 @@
 // and only to a peer with which nothing has lately gone wrong.
 #pragma once
 
-#include <boost/container/small_vector.hpp>
-
+#include "base/fifo.h"
 #include "cluster/detector/detector.h"
 #include "store/store.h"
 #include "transfer/flow/budget.h"
@@ -41,7 +40,7 @@ class CopiedPieces {
     CopiedPieces& all_;
     PeerId peer_;
     std::uint64_t bytes_ = 0;
-    boost::container::small_vector<Pin, 4> pins_;
+    Fifo<Pin, 4> pins_;
     SharedQueue::Place place_{};  // Of the latest.
     Time sent_at_;                // The same.
     Time look_at_;

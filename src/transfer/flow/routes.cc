@@ -66,17 +66,17 @@ void Routes::expect(Pool<Granted>::Pointer grant) {
 bool Routes::match(std::uint8_t stripe, std::span<const wire::Piece> pieces) {
   if (stripe > stripes_.size()) return false;
   auto& granted = route(stripe).granted;
-  auto next = granted.begin();
-  for (const wire::Piece& piece : pieces) {
+  for (std::size_t next = 0; const wire::Piece& piece : pieces) {
     if (piece.is_unasked != 0) {
       if (stripe != 0 || unasked_.empty() || piece.overtakes != 0) return false;
-      next = granted.insert(next, std::move(unasked_.front()));
+      granted.push_back(std::move(unasked_.front()));
       unasked_.pop_front();
     }
-    if (std::cmp_greater_equal(piece.overtakes, granted.end() - next)) return false;
-    const auto answered = next + static_cast<std::ptrdiff_t>(piece.overtakes);
-    std::rotate(next, answered, answered + 1);
-    if (!piece.is_missing() && piece.length != (*next)->length) return false;
+    const std::size_t answered =
+        piece.is_unasked != 0 ? granted.size() - 1 : next + piece.overtakes;
+    if (answered >= granted.size()) return false;
+    std::rotate(&granted[next], &granted[answered], &granted[answered] + 1);
+    if (!piece.is_missing() && piece.length != granted[next]->length) return false;
     ++next;
   }
   return true;

@@ -9,11 +9,10 @@
 // journal/connections.md.
 #pragma once
 
-#include <boost/container/deque.hpp>
-#include <deque>
 #include <memory>
 #include <vector>
 
+#include "base/fifo.h"
 #include "transfer/flow/want.h"
 
 namespace plasmid {
@@ -64,8 +63,10 @@ class Routes {
   void disconnect_stripes();
 
  private:
+  using Grants = Fifo<Pool<Granted>::Pointer, 8>;
+
   struct Route {
-    std::deque<Pool<Granted>::Pointer> granted;
+    Grants granted;
     std::uint64_t owed_bytes = 0;
     std::uint64_t to_acknowledge = 0;
     Time last_progress;
@@ -84,7 +85,7 @@ class Routes {
   Peers& peers_;
   PeerId peer_;
   Route usual_;
-  boost::container::deque<Pool<Granted>::Pointer> unasked_;  // Until they are matched.
+  Grants unasked_;  // Until they are matched.
   std::vector<std::unique_ptr<Route>> stripes_;
   std::size_t size_ = 0;
 

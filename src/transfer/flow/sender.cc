@@ -66,7 +66,7 @@ bool Sender::on_grant(PeerId link, const wire::Grant& grant, bool is_destination
   const bool ends_yielding = !grant.yields() && outlet.yielding_grants > 0 && outlet.only_yields();
   if (ends_yielding) outlet.credit = std::max<std::int64_t>(outlet.credit, 0);
   if (grant.yields()) ++outlet.yielding_grants;
-  outlet.grants.emplace_back(grant).unit = 0;
+  outlet.grants.push_back(grant).unit = 0;
   if (link != peer) ++outlet.striped_grants;
   if (is_destination) leads_.join(peer);
   outlet.is_destination = outlet.is_destination || is_destination;
@@ -172,7 +172,7 @@ Sender::Sent* Sender::send(Outlet& outlet, const wire::Grant& grant, Copy& copy,
   const SharedQueue::Place place = shared_queue_.on_sent(piece.length);
   last_sent_ = context_.now;
   store_.note_progress(copy);
-  copy.mark_sent();
+  if (grant.referable != 0) copy.mark_sent();
   peers_.send_piece(stripe_to(outlet.peer, grant.stripe), piece, offset + grant.slice.offset);
   sent_bytes_ += piece.length;
   leases_.shares().count_sent(copy.id.owner, piece.length);

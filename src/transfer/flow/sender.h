@@ -5,9 +5,9 @@
 
 #include <bitset>
 #include <cstdint>
-#include <deque>
 #include <optional>
 
+#include "base/fifo.h"
 #include "cluster/peers.h"
 #include "ownership/holder/leases.h"
 #include "store/admission.h"
@@ -154,7 +154,7 @@ class Sender final : private Server {
     std::bitset<wire::kMostStripes + 1> stripes;
     // Those of stripes that have ended are void. They keep their places, by which `spilled` reads
     // ahead, but none is ever first.
-    std::deque<wire::Grant> grants;
+    Fifo<wire::Grant, 4> grants;
     std::size_t unasked_grants = 0;  // They stand for offers with bytes.
     std::size_t yielding_grants = 0;
     std::size_t striped_grants = 0;          // Void if there are no `stripes`.

@@ -39,8 +39,7 @@ SpillBuffers::Batch::~Batch() {
   spill_buffers.changed_ = true;
 }
 
-std::optional<SpillBuffers::Block> SpillBuffers::Reader::find(
-    const std::deque<wire::Grant>& grants) {
+std::optional<SpillBuffers::Block> SpillBuffers::Reader::find(std::span<const wire::Grant> grants) {
   if (batch_ && batch_->has_failed && batch_->items.size() > 1) {
     one_at_a_time_ = batch_->items.size();
     batch_.reset();
@@ -67,7 +66,7 @@ void SpillBuffers::Reader::advance() {
   if (batch_ && ++next_ == batch_->items.size()) batch_.reset();
 }
 
-std::shared_ptr<SpillBuffers::Batch> SpillBuffers::begin(const std::deque<wire::Grant>& grants,
+std::shared_ptr<SpillBuffers::Batch> SpillBuffers::begin(std::span<const wire::Grant> grants,
                                                          std::size_t most, Reader::Reads reads) {
   const auto& batch = reading_.emplace_back(std::make_shared<Batch>(*this));
   DiskJob job;

@@ -7,7 +7,6 @@
 #pragma once
 
 #include <cstdint>
-#include <deque>
 #include <functional>
 #include <memory>
 #include <optional>
@@ -45,7 +44,7 @@ class SpillBuffers {
     // The block for the first of the grants. If it has not been read yet, this gives nothing, and
     // `wake` is called when it is worth asking again.
     // REQUIRES: that grant can be served, and its copy is one that this reads from the disk.
-    std::optional<Block> find(const std::deque<wire::Grant>& grants);
+    std::optional<Block> find(std::span<const wire::Grant> grants);
 
     // The first grant has been answered, by whatever means.
     void advance();
@@ -99,7 +98,7 @@ class SpillBuffers {
     bool has_failed = false;
   };
 
-  std::shared_ptr<Batch> begin(const std::deque<wire::Grant>& grants, std::size_t most,
+  std::shared_ptr<Batch> begin(std::span<const wire::Grant> grants, std::size_t most,
                                Reader::Reads reads);
   void on_read(bool succeeded);
   bool is_intact(const Item& item) const;

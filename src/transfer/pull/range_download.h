@@ -4,11 +4,11 @@
 // journal/ranges.md.
 #pragma once
 
-#include <deque>
 #include <functional>
 #include <optional>
 #include <vector>
 
+#include "base/fifo.h"
 #include "transfer/transfer.h"
 
 namespace plasmid {
@@ -75,7 +75,7 @@ class RangeDownload final : private Want {
 
   struct DiskReads {
     SpillBuffers::Reader reader;
-    std::deque<wire::Grant> asked{};
+    Fifo<wire::Grant, 1> asked{};
   };
   std::unique_ptr<DiskReads> disk_;
 };

@@ -49,7 +49,7 @@ void PushQueues::offer_more(Queue& queue) {
   const std::size_t first_window =
       held == wire::Offer::kWithBytes
           ? wire::kMostOffers
-          : std::max(kFirstWindow / to.queues.size(), wire::kFewestOffersOfQueue);
+          : std::max(kFirstWindow / to.queue_count, wire::kFewestOffersOfQueue);
   const std::size_t window = queue.window.value_or(first_window);
   while (!queue.waiting.empty() && queue.offered.size() < window) {
     if (queue.waiting.front().is_closed) {
@@ -64,6 +64,7 @@ void PushQueues::offer_more(Queue& queue) {
     }
     // Two are always allowed, so that the link does not rest between large objects.
     if (queue.offered.size() >= 2 && queue.offered_bytes >= kMostOfferedBytes) return;
+    if (queue.offered.empty()) queue.offered_at = context_.now;
     Entry& entry = queue.offered.emplace_back(std::move(queue.waiting.front()));
     queue.waiting.pop_front();
     entry.number = queue.next_number++;

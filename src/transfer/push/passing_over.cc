@@ -32,7 +32,7 @@ bool PushQueues::is_reason_to_pass_over(const PushOrder& order, const PushOrder:
 void PushQueues::on_late(PeerId peer) {
   Destination* to = find_stable(destinations_, peer);
   if (to == nullptr) return;
-  for (auto& [id, queue] : to->queues) {
+  for (Queue& queue : to->queues) {
     if (queue.may_pass_over) enlist(changed_, queue);
   }
 }

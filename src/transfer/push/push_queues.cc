@@ -2,36 +2,41 @@
 
 #include <algorithm>
 #include <ranges>
-#include <set>
 
 #include "wire/repair_messages.h"
 
 namespace plasmid {
 
-PushQueues::Key PushQueues::key_of(const PushOrder& order, const Ref& ref) {
-  if (order.keep == wire::Keep::kCache) return {};
+PushQueues::Key PushQueues::key_of(const PushOrder& order, const PushOrder::Item& item) {
+  const auto& [ref, to, staged, failure] = item;
+  if (order.keep == wire::Keep::kCache) return {to};
   if (order.keep == wire::Keep::kScattered)
-    return {.keep = order.keep, .owner = ref.id.owner, .scatter = order.scatter, .due = order.due};
-  if (order.occasion.is_chained)
-    return {order.keep, {}, 0, {}, wire::size_class(order.keep, ref.size)};
-  return {order.keep, ref.id.owner, 0, ref.home, wire::size_class(order.keep, ref.size)};
+    return {.to = to,
+            .keep = order.keep,
+            .owner = ref.id.owner,
+            .scatter = order.scatter,
+            .due = order.due};
+  const int size_class = wire::size_class(order.keep, ref.size);
+  if (order.occasion.is_chained) return {to, order.keep, {}, 0, {}, size_class};
+  return {to, order.keep, ref.id.owner, 0, ref.home, size_class};
 }
 
-PushQueues::Queue& PushQueues::queue_for(PeerId peer, const Key& key) {
-  Destination& to = find_or_make(destinations_, peer, detector_, peer);
-  Queue*& queue = to.by_key[key];
-  if (queue == nullptr) {
-    const auto id = key == Key{} ? wire::QueueId::kPushes : wire::QueueId{++last_queue_id_};
-    queue = &to.queues.try_emplace(id, to, key, id).first->second;
-  }
+PushQueues::Queue& PushQueues::queue_for(const Key& key) {
+  std::unique_ptr<Queue>& queue = queues_[key];
+  if (queue) return *queue;
+  Destination& to = find_or_make(destinations_, key.to, detector_, key.to);
+  const auto id = key == Key{key.to} ? wire::QueueId::kPushes : wire::QueueId{++last_queue_id_};
+  queue = std::make_unique<Queue>(to, key, id);
+  by_id_.emplace(std::pair(key.to, id), queue.get());
+  to.queues.push_back(*queue);
+  ++to.queue_count;
+  if (id == wire::QueueId::kPushes) of_pushes_.push_back(*queue);
   return *queue;
 }
 
 PushQueues::Queue* PushQueues::find_queue(PeerId peer, wire::QueueId id) const {
-  Destination* to = find_stable(destinations_, peer);
-  if (to == nullptr) return nullptr;
-  const auto found = to->queues.find(id);
-  return found == to->queues.end() ? nullptr : &found->second;
+  const auto found = by_id_.find({peer, id});
+  return found == by_id_.end() ? nullptr : found->second;
 }
 
 // Null if it has been settled.
@@ -47,7 +52,7 @@ Map<ObjectId, PushQueues::Queue*> PushQueues::scatters_to(PeerId peer) const {
   Map<ObjectId, Queue*> queues;
   Destination* to = find_stable(destinations_, peer);
   if (to == nullptr) return queues;
-  for (auto& [id, queue] : to->queues) {
+  for (Queue& queue : to->queues) {
     if (queue.key.keep != wire::Keep::kScattered) continue;
     for (const auto* entries : {&queue.offered, &queue.waiting}) {
       for (const Entry& entry : *entries) {
@@ -97,19 +102,21 @@ void PushQueues::enter_some() {
 void PushQueues::enter(const std::shared_ptr<PushOrder>& order) {
   const bool confirms = order->keep == wire::Keep::kPromoted;
   auto scatters = confirms ? scatters_to(order->items.front().to) : Map<ObjectId, Queue*>();
-  std::set<std::pair<PeerId, wire::QueueId>> queues;
-  const Queue* last = nullptr;
+  Queue* last = nullptr;
   for (std::size_t index = order->entered; index < order->items.size(); ++index) {
     const PushOrder::Item& item = order->items[index];
-    Queue** scatter = find_in(scatters, item.ref.id);
-    Queue& queue = scatter != nullptr ? **scatter : queue_for(item.to, key_of(*order, item.ref));
-    queue.waiting.push_back({order, index});
-    if (std::exchange(last, &queue) == &queue) continue;
-    if (order->may_pass_over()) watch_for_lateness(queue);
-    enlist(changed_, queue);
-    queues.emplace(item.to, queue.id);
+    const Key key = key_of(*order, item);
+    Queue** scatter = confirms ? find_in(scatters, item.ref.id) : nullptr;
+    Queue* queue = scatter != nullptr ? *scatter : last;
+    if (scatter == nullptr && (last == nullptr || last->key != key)) queue = &queue_for(key);
+    queue->waiting.push_back({order, index});
+    if (std::exchange(last, queue) == queue) continue;
+    if (order->may_pass_over()) watch_for_lateness(*queue);
+    enlist(changed_, *queue);
+    order->queues.emplace_back(item.to, queue->id);
   }
-  order->queues.assign(queues.begin(), queues.end());
+  std::ranges::sort(order->queues);
+  order->queues.erase(std::ranges::unique(order->queues).begin(), order->queues.end());
   queued_ += order->items.size() - order->entered;
   order->entered = order->items.size();
 }
@@ -160,14 +167,17 @@ void PushQueues::erase_void(Queue& queue) {
 void PushQueues::erase_if_empty(Queue& queue) {
   if (!queue.offered.empty() || !queue.waiting.empty()) return;
   Destination& to = queue.to;
-  to.by_key.erase(queue.key);
-  to.queues.erase(wire::QueueId{queue.id});
-  if (to.queues.empty()) destinations_.erase(PeerId{to.peer});
+  by_id_.erase({to.peer, queue.id});
+  queues_.erase(Key(queue.key));
+  if (--to.queue_count == 0) destinations_.erase(PeerId{to.peer});
 }
 
 bool PushQueues::on_stored(PeerId peer, const wire::Stored& stored) {
   Queue* queue = find_queue(peer, stored.queue);
   if (queue == nullptr || stored.offers > queue->offered.size()) return false;
+  // Its pieces may have needed no Ack. A slow answer may have waited for room, and not on its way.
+  if (context_.now - queue->offered_at < context_.length_of(1) / 2)
+    detector_.on_proof({peer}, queue->offered_at);
   queue->window = std::max<std::size_t>(stored.window, 1);
   for (std::uint32_t i = 0; i < stored.offers; ++i) settle_offered(*queue, {});
   return true;
@@ -252,7 +262,7 @@ void PushQueues::on_waiting(PeerId peer, const wire::Waiting& waiting) {
   const auto passes = [&, too_large = first->footprint()](Entry& entry) {
     if (entry.is_void() || entry.footprint() >= too_large || entry.footprint() > room) return false;
     room -= entry.footprint();
-    move_to(queue_for(peer, key), entry);
+    move_to(queue_for(key), entry);
     return true;
   };
   for (Entry& entry : queue->offered) {
@@ -280,10 +290,10 @@ void PushQueues::on_needs_disk(PeerId peer, const wire::NeedsDisk& needs) {
   Queue* queue = find_queue(peer, needs.queue);
   Entry* entry = queue == nullptr ? nullptr : find_offer(*queue, needs.offer);
   if (entry == nullptr || queue->key.needs_disk || !wire::is_placement(entry->order->keep)) return;
-  Key key = key_of(*entry->order, entry->item().ref);
+  Key key = key_of(*entry->order, entry->item());
   key.needs_disk = true;
   withdraw(*queue, *entry);
-  move_to(queue_for(peer, key), *entry);
+  move_to(queue_for(key), *entry);
 }
 
 void PushQueues::move_to(Queue& queue, Entry& entry) {
@@ -336,14 +346,14 @@ void PushQueues::on_progress(PeerId peer) {
   Destination* to = find_stable(destinations_, peer);
   if (to == nullptr) return;
   to->restarts = {};
-  for (auto& [id, queue] : to->queues) queue.restarts = {};
+  for (Queue& queue : to->queues) queue.restarts = {};
 }
 
 void PushQueues::forget_stalls(PeerId peer) {
   Destination* to = find_stable(destinations_, peer);
   if (to == nullptr) return;
   to->restarts.forget_stalls();
-  for (auto& [id, queue] : to->queues) queue.restarts.forget_stalls();
+  for (Queue& queue : to->queues) queue.restarts.forget_stalls();
 }
 
 // While some offers get through, only the queues whose objects do not are given up. Another may
@@ -356,9 +366,9 @@ void PushQueues::on_reset(PeerId peer, const Set<ObjectId>& owed, Ticks stalled_
   const auto is_owed = [&](const Entry& entry) {
     return !entry.is_void() && owed.contains(entry.item().ref.id);
   };
-  for (auto& [id, queue] : to->queues) {
+  for (Queue& queue : to->queues) {
     const bool is_cut_off = std::ranges::any_of(queue.offered, is_owed);
-    if (!owed.empty()) queue.is_bystander = id == wire::QueueId::kPushes && !is_cut_off;
+    if (!owed.empty()) queue.is_bystander = queue.id == wire::QueueId::kPushes && !is_cut_off;
     const bool is_choked = is_cut_off && queue.restarts.count(context_.ticks, stalled_for);
     start_over(queue, (is_hopeless && !std::exchange(queue.is_bystander, false)) || is_choked);
     queued_ -= queue.offered.size();
@@ -374,15 +384,16 @@ void PushQueues::on_reset(PeerId peer, const Set<ObjectId>& owed, Ticks stalled_
 // still succeeds.
 std::vector<PeerId> PushQueues::tick() {
   std::vector<PeerId> silent;
-  for (const auto& [peer, to] : destinations_) {
-    if (Queue* pushes = find_queue(peer, wire::QueueId::kPushes)) tick_monitors(*pushes);
-    const auto is_due = [&, id = peer](const PushOrder& order) {
-      return detector_.has_timed_out(id, order.since) ||
-             (order.may_go_elsewhere() && detector_.has_left(id));
+  for (Queue& pushes : of_pushes_) tick_monitors(pushes);
+  for (const PeerId peer : detector_.failing()) {
+    Destination* to = find_stable(destinations_, peer);
+    if (to == nullptr) continue;
+    const auto is_due = [&](const PushOrder& order) {
+      return detector_.has_timed_out(peer, order.since) ||
+             (order.may_go_elsewhere() && detector_.has_left(peer));
     };
-    if (!detector_.has_timed_out(peer, Time::min()) && !detector_.is_absent(peer)) continue;
     bool any = false;
-    for (auto& [id, queue] : to->queues) any = fail_if(queue, is_due) || any;
+    for (Queue& queue : to->queues) any = fail_if(queue, is_due) || any;
     if (any) silent.push_back(peer);
   }
   return silent;

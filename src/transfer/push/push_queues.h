@@ -145,6 +145,7 @@ class PushQueues {
   struct Changed;
   struct Deferred;
   struct Starved;
+  struct OfPushes;
 
   struct Entry {
     std::shared_ptr<PushOrder> order;
@@ -166,8 +167,13 @@ class PushQueues {
 
   // What the entries of one queue have in common.
   struct Key {
-    auto operator<=>(const Key&) const = default;
+    bool operator==(const Key&) const = default;
+    friend std::size_t hash_value(const Key& key) {
+      return boost::hash_value(std::tuple(key.to, key.owner, key.scatter, key.source.port,
+                                          key.source.ip.back(), key.size_class));
+    }
 
+    PeerId to{};
     wire::Keep keep = wire::Keep::kCache;
     OwnerId owner{};
     wire::Tag scatter = 0;
@@ -180,7 +186,11 @@ class PushQueues {
 
   struct Destination;
 
-  struct Queue : ListHook<Changed>, ListHook<Deferred>, ListHook<Starved> {
+  struct Queue : ListHook<Queue>,
+                 ListHook<Changed>,
+                 ListHook<Deferred>,
+                 ListHook<Starved>,
+                 ListHook<OfPushes> {
     Queue(Destination& destination, const Key& common, wire::QueueId number)
         : to(destination), key(common), id(number) {}
 
@@ -189,6 +199,7 @@ class PushQueues {
     wire::QueueId id;
     Entries offered;
     Entries waiting;
+    Time offered_at;  // No later than its oldest open offer.
     std::uint64_t offered_bytes = 0;
     std::uint64_t next_number = 0;
     Time deferred_at;
@@ -210,8 +221,8 @@ class PushQueues {
     PeerId peer;
     Detector::Watch watch;
     std::optional<Lateness::Watch> lateness;  // Once it has had a queue that may pass it over.
-    std::map<wire::QueueId, Queue> queues;
-    std::map<Key, Queue*> by_key;
+    List<Queue> queues;
+    std::size_t queue_count = 0;
     std::size_t offered = 0;            // In all its queues.
     std::size_t lent = 0;               // Of those.
     List<Queue, Starved> starved;       // These can offer nothing until another's offer is settled.
@@ -222,8 +233,8 @@ class PushQueues {
     FruitlessTries restarts;  // Since any offer was settled, or on_progress().
   };
 
-  static Key key_of(const PushOrder& order, const Ref& ref);
-  Queue& queue_for(PeerId peer, const Key& key);
+  static Key key_of(const PushOrder& order, const PushOrder::Item& item);
+  Queue& queue_for(const Key& key);
   Queue* find_queue(PeerId peer, wire::QueueId id) const;
   static Entry* find_offer(Queue& queue, std::uint64_t number);
   Map<ObjectId, Queue*> scatters_to(PeerId peer) const;
@@ -279,6 +290,9 @@ class PushQueues {
   Sender& sender_;
   std::uint64_t abandoned_bytes_ = 0;
   StableMap<PeerId, Destination> destinations_;
+  StableMap<Key, Queue> queues_;
+  Map<std::pair<PeerId, wire::QueueId>, Queue*> by_id_;
+  List<Queue, OfPushes> of_pushes_;
   std::uint64_t last_queue_id_ = 0;
   std::uint64_t next_serial_ = 0;
   List<Queue, Changed> changed_;

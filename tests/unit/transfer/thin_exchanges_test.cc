@@ -384,8 +384,10 @@ TEST_F(ChoosingHolders, AGatherAsksAsFewAsItCan) {
   EXPECT_THAT(grants(), ElementsAre(0, 0, 0, 4));
 }
 
-TEST_F(ChoosingHolders, TheNodeThatScatteredTheObjectsIsSpared) {
-  get({{2, 1}, {3, 1}, {1, 4}});  // They were put on node 1.
+TEST_F(ChoosingHolders, ANodeThatIsScatteringIsSpared) {
+  hear(1, encoded(Offer{ref_of(99, kKiB), Offer::kHeld, wire::Keep::kScattered, wire::QueueId{1}}));
+  sent_to(1).clear();
+  get({{2, 1}, {3, 1}, {1, 4}});
   EXPECT_THAT(grants(), ElementsAre(0, 1, 1, 1));
 }
 
