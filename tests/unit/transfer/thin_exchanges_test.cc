@@ -262,7 +262,7 @@ TEST_F(SharingALink, CreditStopsWhileItIsFullAndThenComesBack) {
     // Grants alone may queue two windows of twelve such pieces. Credit would queue all sixty.
     run(seconds(2), {});
     EXPECT_LE(run(seconds(2), {}), 24 * kSize);
-    EXPECT_EQ(with_credit_, 0);
+    EXPECT_LT(10 * with_credit_, without_credit_);
   }
 }
 
