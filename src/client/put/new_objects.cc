@@ -101,7 +101,7 @@ NewObjects::~NewObjects() {
   // Cancel first, so that no offer of an object can follow the owner's order to drop it.
   call_.cancel();
   // Numbers that stay unused would keep their share open.
-  if (numbering_) return numbering_->cancel();
+  if (numbering_) numbering_->cancel();
   if (step_ != Step::kSealed && (refs_.empty() || !refs_.front().is_of_job())) return;
   std::vector<ObjectId> ids(refs_.size());
   std::ranges::transform(refs_, ids.begin(), &Ref::id);
