@@ -10,6 +10,7 @@ from argparse import Namespace
 from collections.abc import Callable
 from pathlib import Path
 
+from plasmid_bench import etcd
 from plasmid_bench import options as parse
 from plasmid_bench.report import BenchError
 
@@ -46,6 +47,10 @@ class Hosts:
         """What only a host with the same secret and the same list can say about these facts."""
         return hmac.new(self._key, json.dumps(facts).encode(), "sha256").hexdigest()
 
+    def address(self, rank: int) -> tuple[str, int]:
+        """Where the others find that host's node."""
+        return self._addresses[rank]
+
     def own_address(self) -> tuple[str, int]:
         """Where this host's node listens."""
         host, port = self._addresses[self.rank]
@@ -81,6 +86,7 @@ def add_host_options(add: Callable[..., object]) -> None:
     add("--rank", type=parse.at_least(0), help="with --hosts: this host's line, from 0")
     add("--secret-file", type=Path, metavar="FILE", help="with --hosts: the same on all of them")
     add("--catalog-port", type=parse.at_least(0), default=0, help="with --hosts: on rank 0; any")
+    add("--etcd", action="store_true", help="with --hosts: the last three run etcd and catalogs")
     add("--node-log", type=Path, metavar="FILE", help="with --hosts: keep the node's output here")
     add("--patience", type=parse.seconds, default=600, help="with --hosts: for a step; 600s")
 
@@ -88,11 +94,12 @@ def add_host_options(add: Callable[..., object]) -> None:
 def read_hosts(options: Namespace, fewest: int) -> Hosts | None:
     """None if the benchmark is to run on this machine alone."""
     needed = (options.hosts, options.rank, options.secret_file)
-    if all(value is None for value in (*needed, options.node_log)):
+    if all(value is None for value in (*needed, options.node_log, options.etcd or None)):
         return None
     if None in needed:
         raise BenchError("to run across machines, give all of --hosts, --rank and --secret-file")
     hosts = Hosts(*needed)
+    fewest += etcd.SITES * options.etcd
     if len(hosts.names) < fewest:
         raise BenchError(f"the job needs {fewest} hosts or more, not {len(hosts.names)}")
     return hosts

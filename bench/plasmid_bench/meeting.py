@@ -18,7 +18,7 @@ from plasmid_bench.hosts import Hosts
 from plasmid_bench.network import allow_many_descriptors
 from plasmid_bench.report import BenchError, progress
 
-_LONGEST_LINE = 1 << 20
+_LONGEST_LINE = 1 << 24
 _KEEPALIVE_SECONDS = 10
 _SILENT_SECONDS = 90  # After this, a host that is off or cut off counts as gone.
 _MORE_FAILURES_SECONDS = 1  # One failure causes others, which may overtake it.
@@ -81,6 +81,10 @@ class Meeting:
 
     def step(self, name: str, value: object = None, decide: Decide = lambda _: None) -> Any:
         """Waits for all hosts. Returns what rank 0 makes of their values, in the order of ranks."""
+        raise NotImplementedError
+
+    def stand_by(self, until: str) -> Any:
+        """Hands in None at each step, up to the one of that name. Not for rank 0."""
         raise NotImplementedError
 
     def clock_offset(self) -> tuple[float, float]:
@@ -154,7 +158,7 @@ class _Chair(Meeting):
             self._end(f"{self._list(late)} did not finish {name} within {self._patience:g} s")
         answer = decide([self._values.pop(rank) for rank in ranks])
         for line in self._guests.values():
-            line.send(answer=answer)
+            line.send(answer=answer, step=name)
         return answer
 
     def clock_offset(self) -> tuple[float, float]:
@@ -236,6 +240,7 @@ class _Guest(Meeting):
     def __init__(self, hosts: Hosts, patience: float) -> None:
         super().__init__(hosts, patience + _VERDICT_SECONDS)
         self._answers: list[object] = []
+        self._last_step = None
         self._line = _Line(hosts.connect(0, patience))
         self._selector.register(self._line.socket, selectors.EVENT_READ, self._hear)
         self._answer("the greeting")
@@ -243,6 +248,12 @@ class _Guest(Meeting):
     def step(self, name: str, value: object = None, decide: Decide = lambda _: None) -> Any:
         self._line.send(value=value)
         return self._answer(name)
+
+    def stand_by(self, until: str) -> Any:
+        while True:
+            answer = self.step(until)
+            if self._last_step == until:
+                return answer
 
     def clock_offset(self) -> tuple[float, float]:
         probes = []
@@ -280,3 +291,4 @@ class _Guest(Meeting):
                 self._line.send(rank=rank, proof=self.hosts.proof(message["challenge"], rank))
             else:
                 self._answers.append(message["answer"])
+                self._last_step = message.get("step")

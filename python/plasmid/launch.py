@@ -128,7 +128,7 @@ class Catalog(Server):
         self.directory = directory / "catalog"
         self._storage = ["catalog", "--dir", str(self.directory), *([] if syncs else ["--no-sync"])]
         self._logged = 0
-        arguments = [*self._storage, "--listen", address, *_options_for_catalog(node_options)]
+        arguments = [*self._storage, "--listen", address, *options_for_catalog(node_options)]
         super().__init__("catalog", directory / "catalog.log", arguments)
 
     def init(self) -> None:
@@ -156,7 +156,7 @@ class Catalog(Server):
         return found is not None
 
 
-def _options_for_catalog(node_options: Sequence[str]) -> list[str]:
+def options_for_catalog(node_options: Sequence[str]) -> list[str]:
     parser = argparse.ArgumentParser(add_help=False, allow_abbrev=False)
     for name in (*_SHARED_OPTIONS, "retire-after", "config"):
         parser.add_argument(

@@ -7,10 +7,12 @@ from argparse import Namespace
 from functools import partial
 from typing import Any
 
+import numpy as np
+
 import plasmid
 from plasmid_bench import machine
 from plasmid_bench.faults.cut import Cutter
-from plasmid_bench.job import one_run
+from plasmid_bench.job import one_run, tcp_across_hosts
 from plasmid_bench.job.host import Host, agree, common_moment
 from plasmid_bench.job.roles import Driver, Producer, Task
 from plasmid_bench.job.workload import DRIVER, Profile, Workload
@@ -18,7 +20,7 @@ from plasmid_bench.meeting import Meeting
 from plasmid_bench.report import describe_size, progress
 from plasmid_bench.workers import sleep_until
 
-_SHARED_OPTIONS = ("mode", "runs", "seed", "batch", "gather", "node_options")
+_SHARED_OPTIONS = ("mode", "runs", "seed", "batch", "gather", "node_options", "etcd", "against")
 
 
 def measure(
@@ -29,7 +31,12 @@ def measure(
         plan = {name: getattr(options, name) for name in _SHARED_OPTIONS}
         key = agree(meeting, plan | dataclasses.asdict(profile))
         workload = Workload(profile, options.seed, number, warm=warm, key=key)
+        if variant == "tcp":
+            return _over_tcp(meeting, workload, options.patience)
         host = _Host(meeting, workload, options, key, cleanup)
+        if not host.has_node:
+            host.start_node(0)
+            return meeting.stand_by(until="the check")
         host.prepare()
         own = host.run_clock(faulty=variant == profile.fault)
         progress("  the clock has stopped; checking")
@@ -40,7 +47,14 @@ def measure(
         return figures
 
 
+def _over_tcp(meeting: Meeting, workload: Workload, patience: float) -> one_run.Figures:
+    profile, index_bytes = workload.profile, workload.moving_index_bytes
+    seconds = tcp_across_hosts.measure(meeting, profile, workload.jobs, index_bytes, patience)
+    return one_run.wait_figures(workload, np.array(seconds)[profile.healthy_tasks])
+
+
 def _combine(workload: Workload, hosts: list[dict]) -> one_run.Figures:
+    hosts = hosts[: workload.profile.nodes]
     phases = [host["phases"] for host in hosts if host["phases"]]  # Tasks', then producers'.
     usage = {name: sum(host["usage"][name] for host in hosts) for name in hosts[0]["usage"]}
     checked = one_run.require_all_bytes(workload, sum(host["checked_bytes"] for host in hosts))

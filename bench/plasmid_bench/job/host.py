@@ -3,6 +3,7 @@
 import contextlib
 import os
 import secrets
+import socket
 import time
 from argparse import Namespace
 from concurrent.futures import ThreadPoolExecutor
@@ -14,6 +15,8 @@ import numpy as np
 
 import plasmid
 from plasmid import _native, launch
+from plasmid_bench import etcd
+from plasmid_bench.faults.cut import Cutter
 from plasmid_bench.hosts import Hosts
 from plasmid_bench.job.workload import Profile
 from plasmid_bench.mailbox import Inbox, Outbox
@@ -71,24 +74,32 @@ class Host:
         self._key = key
         self._cleanup = cleanup
         self._watch = contextlib.ExitStack()
+        self.has_node = self.rank < profile.nodes  # From the start, and with a worker.
+        count = len(self.hosts.names)
+        self.site_ranks = range(count - etcd.SITES * options.etcd, count)
+        self.site: etcd.Site | None = None
 
     def start_node(self, store: int, *more: str) -> None:
-        """From now on the node's end fails the benchmark, until expect_end()."""
+        """All hosts call this. One that has no node yet may call launch_node() later."""
         given = self._options.node_options
         own_store = any(option.partition("=")[0] == "--store" for option in given)
         directory = self._cleanup.enter_context(launch.scratch_directory())
         common = [f"--secret-file={self.hosts.secret_file}", f"--exit-with={os.getpid()}", *given]
-        catalog = self._start_catalog(directory, common) if self.rank == 0 else None
-        catalog = self.meeting.step("starting the catalog", catalog, lambda said: said[0])
+        start = self._start_sites if self.site_ranks else self._start_catalog
         options = [
             f"--advertise={self.hosts.names[self.rank]}",
             *([] if own_store else [f"--store={store}"]),
             *more,
-            *launch.options_for_nodes(common, catalog),
+            *launch.options_for_nodes(common, start(directory, common)),
         ]
-        progress("  starting the node")
         self.node = launch.Node(directory, 0, "{}:{}".format(*self.hosts.own_address()), options)
         self.node.log = self._options.node_log or self.node.log
+        if self.has_node:
+            self.launch_node()
+
+    def launch_node(self) -> None:
+        """From now on the node's end fails the benchmark, until expect_end()."""
+        progress("  starting the node")
         self.node.start()
         self._cleanup.callback(self.node.kill)
         self.node.wait_until_ready()
@@ -98,11 +109,55 @@ class Host:
         self._watch.enter_context(self.meeting.watching(ended, self._report_end))
 
     def _start_catalog(self, directory: Path, options: list[str]) -> str:
-        listen = f"{self.hosts.own_address()[0]}:{self._options.catalog_port}"
-        catalog = launch.Catalog(directory, listen, options, syncs=True)
-        self._cleanup.callback(launch.stop, [catalog])
-        catalog.begin()
-        return f"{self.hosts.names[0].rpartition(':')[0]}:{catalog.address.rpartition(':')[2]}"
+        address = None
+        if self.rank == 0:
+            listen = f"{self.hosts.own_address()[0]}:{self._options.catalog_port}"
+            catalog = launch.Catalog(directory, listen, options, syncs=True)
+            self._cleanup.callback(launch.stop, [catalog])
+            catalog.begin()
+            address = f"{self.hosts.address(0)[0]}:{catalog.address.rpartition(':')[2]}"
+        return self.meeting.step("starting the catalog", address, lambda said: said[0])
+
+    def _start_sites(self, directory: Path, options: list[str]) -> str:
+        if self.rank in self.site_ranks:
+            hosts = [self.hosts.address(rank)[0] for rank in self.site_ranks]
+            place = self.site_ranks.index(self.rank)
+            self.site = etcd.Site(hosts, place, self.hosts.own_address())
+            self.site.start_etcd(directory, self._cleanup)
+            self.site.log = self._options.node_log or self.site.log
+            if place == 0:
+                self.site.init()
+        self.meeting.step("starting etcd")
+        if self.site:
+            self.site.start_catalog(launch.options_for_catalog(options))
+        self.find_leader()
+        return ",".join(self.hosts.names[rank] for rank in self.site_ranks)
+
+    def find_leader(self) -> int:
+        """The rank whose catalog has last begun to lead. All hosts call this."""
+        deadline = time.monotonic() + self._options.patience
+        while time.monotonic() < deadline:
+            own = [self.site.led_at() if self.site else "", self.rank]
+            since, rank = self.meeting.step("finding the leader", own, max)
+            if since:
+                return rank
+            time.sleep(0.2)
+        raise BenchError("no catalog leads")
+
+    def prepare_cut(self, *more_ports: int) -> partial:
+        """What it returns cuts this host's port off, and these. The benchmark's goes on working."""
+        cuts = []
+        if not self._options.no_cuts:
+            machines = self.hosts.machines
+            elsewhere = next(r for r, m in enumerate(machines) if m != machines[self.rank])
+            peer = socket.gethostbyname(self.hosts.address(elsewhere)[0])
+            ports = (self.hosts.own_address()[1], *more_ports)
+            cuts = [Cutter(peer, port).cut("cut") for port in ports]
+        return partial(self._enter, cuts)
+
+    def _enter(self, cuts: list[contextlib.AbstractContextManager]) -> None:
+        for cut in cuts:
+            self._cleanup.enter_context(cut)
 
     def expect_end(self) -> None:
         """Lets the node end without failing the benchmark."""
@@ -113,10 +168,21 @@ class Host:
         if self.is_task:
             self._listener = self._cleanup.enter_context(self.hosts.listen())
         self.meeting.step("starting a node")
+        if not self.has_node:
+            return
+        self._wait_for_members()
         self.worker = Worker("the worker", self.node.socket, role)
         self._cleanup.callback(self.worker.wait)
         self._cleanup.callback(self.worker.kill)
         self.answer("preparing the worker")
+
+    def _wait_for_members(self) -> None:
+        deadline = time.monotonic() + self._options.patience
+        with plasmid.connect(self.node.socket) as store:
+            while (count := len(store.nodes())) < self._profile.nodes:
+                if time.monotonic() > deadline:
+                    raise BenchError(f"the node has only {count} members up")
+                time.sleep(0.1)
 
     def inbox(self) -> Inbox:
         """A task's end of the side channel for refs."""

@@ -4,7 +4,6 @@ import contextlib
 import dataclasses
 import os
 import signal
-import socket
 from argparse import Namespace
 from functools import partial
 from typing import Any
@@ -12,7 +11,6 @@ from typing import Any
 import numpy as np
 
 import plasmid
-from plasmid_bench.faults.cut import Cutter
 from plasmid_bench.job import wave as on_one_machine
 from plasmid_bench.job.host import Host, agree, common_moment
 from plasmid_bench.job.wave import STRIKE_SECONDS, Wave, WaveProfile
@@ -96,7 +94,7 @@ def measure(
             host.ask("starting", "begin", start)
             host.worker.tell("read", start + STRIKE_SECONDS)
         if is_victim and not calm:
-            _vanish(host, wave, start + STRIKE_SECONDS, options, cleanup)
+            _vanish(host, wave, start + STRIKE_SECONDS)
         timed = host.is_task and not is_victim
         own: list[Any] = [host.answer("the first reads") - start] if timed else []
         meeting.step("the first reads")
@@ -130,21 +128,13 @@ def _prepare(host: Host, data: Job, copies: int) -> None:
     host.meeting.step("saving the arguments")
 
 
-def _vanish(
-    host: Host, wave: Wave, moment: float, options: Namespace, cleanup: contextlib.ExitStack
-) -> None:
-    """Ends with the node cut off, or frozen. The benchmark's own port goes on working."""
-    hosts = host.hosts
-    cutter = None
-    if not options.no_cuts:
-        elsewhere = next(r for r, m in enumerate(hosts.machines) if m != hosts.machines[host.rank])
-        peer = socket.gethostbyname(hosts.names[elsewhere].partition(":")[0])
-        cutter = Cutter(peer, hosts.own_address()[1])
+def _vanish(host: Host, wave: Wave, moment: float) -> None:
+    """Ends with the node cut off, or frozen."""
+    cut = host.prepare_cut()
     host.expect_end()
     sleep_until(moment)
     if wave.notice_seconds:
         os.kill(host.node.pid, signal.SIGTERM)
         sleep_until(moment + wave.notice_seconds)
     os.kill(host.node.pid, signal.SIGSTOP)
-    if cutter:
-        cleanup.enter_context(cutter.cut("cut"))
+    cut()

@@ -4,8 +4,9 @@ import contextlib
 import os
 import signal
 import time
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from functools import partial
+from typing import Any
 
 import numpy as np
 
@@ -20,7 +21,7 @@ from plasmid_bench.workers import Worker, answers, ask_all, sleep_until
 
 _SLOW_LINK_SHARE = 0.01
 _ERRORS_SHOWN = 10
-_RESULTS_OVER_INDEX = 1 / 30
+KINDS_OF_CALLS = ("scatters", "gathers", "gets", "reads", "puts")
 
 
 def hosts_for(profile: WaveProfile) -> int:
@@ -28,6 +29,13 @@ def hosts_for(profile: WaveProfile) -> int:
     return min(
         MAX_HOSTS, profile.nodes + etcd.SITES + 2 * (profile.nodes // profile.rack_count + 1)
     )
+
+
+def store_size(profile: WaveProfile, data: UnevenJob) -> int:
+    """Fits the busiest home's arguments, with room for further copies, repairs and reads."""
+    busiest = int(np.bincount(data.holder, data.size).max())
+    share = int(data.size.sum()) // profile.nodes
+    return store_for(2 * data.index_bytes + 2 * busiest + 8 * share)
 
 
 def measure(
@@ -38,7 +46,7 @@ def measure(
     seed: Sequence[int],
     *,
     calm: bool,
-) -> dict[str, float]:
+) -> dict[str, Any]:
     """A calm run has the same workload as the other of its seed, and times the same workers."""
     with contextlib.ExitStack() as cleanup:
         cleanup.callback(network.heal_all)
@@ -64,9 +72,7 @@ class _Run:
         racks = {host % profile.rack_count for host in self._victims if wave.is_silent}
         newcomers = [h for h in spare[etcd.SITES :] if h % profile.rack_count not in racks]
         self._heirs = {} if wave.is_slow else dict(zip(self._victims, newcomers, strict=False))
-        busiest = int(np.bincount(data.holder, data.size).max())
-        share = int(data.size.sum()) // profile.nodes
-        self._store = store_for(2 * data.index_bytes + 2 * busiest + 8 * share)
+        self._store = store_size(profile, data)
         self._cluster = cleanup.enter_context(
             Cluster(network, [self._store] * profile.nodes, node_options, sites=self._sites)
         )
@@ -77,10 +83,8 @@ class _Run:
 
     def _start_workers(self) -> None:
         profile, data, cluster = self._profile, self._data, self._cluster
-        expected = dict.fromkeys(profile.workers_on(profile.tasks), 0)
-        for writer, readers in zip(data.writer.tolist(), data.readers, strict=True):
-            for reader in readers if self._survives(writer) else ():
-                expected[reader] += 1
+        letters = data.letters_for(self._victims)
+        expected = {w: int(letters[w]) for w in profile.workers_on(profile.tasks)}
         mailboxes = {
             w: self._cleanup.enter_context(contextlib.closing(Mailbox(count, FOR_PLASMID)))
             for w, count in expected.items()
@@ -100,7 +104,7 @@ class _Run:
         }
         cluster.wait_for_workers()
 
-    def measure(self, calm: bool) -> dict[str, float]:
+    def measure(self, calm: bool) -> dict[str, Any]:
         cluster, wave = self._cluster, self._wave
         job, index = self._driver.ask("save", wave.copies)
         self._driver.ask("close")
@@ -129,18 +133,9 @@ class _Run:
         reads, puts = self._after_the_wave(tasks, job, [*saved, *of_victims])
         ask_all(tasks, "check")
         waits = [max(a.ended, b.ended) - start for a, b in zip(gathers, gets, strict=True)]
-        return {
-            "wait_seconds": max(waits),
-            "wait_p50_seconds": float(np.median(waits)),
-            "slowest_scatter_seconds": _slowest(scatters),
-            "slowest_gather_seconds": _slowest(gathers),
-            "late_seconds": _slowest(reads),
-            "late_put_seconds": _slowest(puts),
-            "surviving_tasks": len(waits),
-            "passed_over_objects": sum(ref.home != name for name, ref in named),
-            "misplaced_objects": sum(ref.home != name and name not in gone for name, ref in named),
-            **_failures([*scatters, *puts], [*gathers, *gets, *reads]),
-        }
+        calls = dict(zip(KINDS_OF_CALLS, (scatters, gathers, gets, reads, puts), strict=True))
+        moved = [name for name, ref in named if ref.home != name]
+        return figures_of(waits, calls, len(moved), sum(name not in gone for name in moved))
 
     def _strike(self, leader: int | None) -> None:
         network, wave = self._network, self._wave
@@ -192,20 +187,34 @@ class _Run:
             part = saved[2 * place :: 2 * len(tasks)]
             task.tell("read", moment, [(number, ref) for number, _, ref in part])
         reads = answers(tasks)
-        total = round(self._data.index_bytes * _RESULTS_OVER_INDEX)
         moment = time.monotonic() + 0.2 + 0.001 * len(tasks)
-        return reads, ask_all(tasks[:: self._profile.workers], "put_results", moment, job, total)
+        return reads, ask_all(tasks[:: self._profile.workers], "put_results", moment, job)
 
 
-def _slowest(workers: Sequence[Calls]) -> float:
-    return max((seconds for calls in workers for seconds in calls.seconds), default=0.0)
+def figures_of(
+    waits: Sequence[float], calls: Mapping[str, Sequence[Calls]], passed_over: int, misplaced: int
+) -> dict[str, Any]:
+    """`calls` has the survivors', by kind. `errors` has an entry for every one that failed."""
 
+    def slowest(kind: str) -> float:
+        return max((seconds for own in calls[kind] for seconds in own.seconds), default=0.0)
 
-def _failures(writes: Sequence[Calls], reads: Sequence[Calls]) -> dict[str, int]:
-    errors = [error for calls in (*writes, *reads) for error in calls.errors]
+    errors = [f"{kind} {error}" for kind in calls for own in calls[kind] for error in own.errors]
     for error in errors[:_ERRORS_SHOWN]:
-        progress(f"  a call failed {error}")
+        progress(f"  one of the {error}")
+    reads = [*calls["gathers"], *calls["gets"], *calls["reads"]]
     return {
+        "wait_seconds": max(waits),
+        "wait_p50_seconds": float(np.median(waits)),
+        "slowest_scatter_seconds": slowest("scatters"),
+        "slowest_gather_seconds": slowest("gathers"),
+        "slowest_index_seconds": slowest("gets"),
+        "late_seconds": slowest("reads"),
+        "late_put_seconds": slowest("puts"),
+        "surviving_tasks": len(waits),
+        "passed_over_objects": passed_over,
+        "misplaced_objects": misplaced,
         "failed_calls": len(errors),
-        "unread_objects": sum(calls.failed_objects for calls in reads),
+        "unread_objects": sum(own.failed_objects for own in reads),
+        "errors": errors,
     }

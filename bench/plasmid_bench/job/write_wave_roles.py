@@ -1,7 +1,7 @@
 """The workload and the workers of a wave during writes. They use the public API alone."""
 
 import time
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Callable, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
@@ -11,7 +11,7 @@ import numpy as np
 import plasmid
 from plasmid_bench.job.roles import make_arguments
 from plasmid_bench.job.workload import Job, Profile
-from plasmid_bench.mailbox import Mailbox
+from plasmid_bench.mailbox import Inbox, Mailbox, Outbox
 from plasmid_bench.noise import WORD
 from plasmid_bench.report import BenchError
 from plasmid_bench.workers import sleep_until
@@ -20,7 +20,9 @@ _CALLS = 10  # Of each producer, if they are not longer than this:
 _LARGEST_BATCH = 4000
 _GATHERS = 4  # Of each task.
 _MOST_TRIES = 5
+_CAUSES_KEPT = 3  # Of one call.
 _RESULTS = 100
+_RESULTS_OVER_INDEX = 1 / 30
 
 
 class UnevenJob(Job):
@@ -29,19 +31,33 @@ class UnevenJob(Job):
     Every task also reads a tenth more arguments, which it draws from all by Zipf's law.
     """
 
-    def __init__(self, profile: Profile, random: np.random.Generator) -> None:
-        super().__init__(profile, random, np.random.SeedSequence())
+    def __init__(
+        self, profile: Profile, random: np.random.Generator, key: int | None = None
+    ) -> None:
+        super().__init__(profile, random, np.random.SeedSequence(key))
         count = len(self.size)
         self.size = self.size * np.where(random.random(count) < 0.01, 10, 1)
         padded = -(-self.size // WORD) * WORD
         self.position = np.cumsum(padded) - padded
         weights = random.lognormal(0, 0.5, profile.nodes)
         self.holder = random.choice(profile.nodes, count, p=weights / weights.sum())
-        self.readers = [{reader} for reader in self.reader.tolist()]
         popularity = 1 / (1 + random.permutation(count))
         popular = random.choice(count, count // 10, p=popularity / popularity.sum())
-        for number, reader in zip(popular.tolist(), self.reader.tolist(), strict=False):
-            self.readers[number].add(reader)
+        self._workers = profile.nodes * profile.workers
+        numbers = np.concatenate([np.arange(count), popular])
+        readers = np.concatenate([self.reader, self.reader[: len(popular)]])
+        reads = np.unique(numbers * self._workers + readers)
+        self._read, self._read_by = np.divmod(reads, self._workers)
+        self._first_read = np.searchsorted(self._read, np.arange(count + 1))
+
+    def readers(self, number: int) -> list[int]:
+        """The tasks that read this argument."""
+        return self._read_by[self._first_read[number] : self._first_read[number + 1]].tolist()
+
+    def letters_for(self, victims: Sequence[int]) -> np.ndarray:
+        """For each worker, how many refs the producers on other nodes than these will mail it."""
+        is_mailed = ~np.isin(self.producer[self._read], victims)
+        return np.bincount(self._read_by[is_mailed], minlength=self._workers)
 
 
 @dataclass
@@ -49,7 +65,7 @@ class Calls:
     """What one worker's calls of one kind took."""
 
     seconds: list[float] = field(default_factory=list)
-    errors: list[str] = field(default_factory=list)  # The first of each call that failed.
+    errors: list[str] = field(default_factory=list)  # One for each call that failed.
     failed_objects: int = 0
     ended: float = 0
 
@@ -60,7 +76,10 @@ class Calls:
             results = call()
         except plasmid.Error as error:
             results = error.results or [error] * count
-            self.errors.append(f"on {node}, {error!r}")
+            took = time.monotonic() - began
+            causes = Counter(repr(each) for each in results if isinstance(each, plasmid.Error))
+            said = "; ".join(f"{n} of {cause}" for cause, n in causes.most_common(_CAUSES_KEPT))
+            self.errors.append(f"on {node} after {took:.1f} s, {error!r}: {said}")
             self.failed_objects += sum(isinstance(each, plasmid.Error) for each in results)
         self.ended = time.monotonic()
         self.seconds.append(self.ended - began)
@@ -79,7 +98,7 @@ class Producer:
         *,
         data: UnevenJob,
         worker: int,
-        mailboxes: Mapping[int, Mailbox] | None,
+        mailboxes: Mapping[int, Mailbox | Outbox] | None,
     ) -> None:
         self._store, self._data, self._mailboxes = store, data, mailboxes
         first, end = np.searchsorted(data.writer, [worker, worker + 1]).tolist()
@@ -95,7 +114,7 @@ class Producer:
         sleep_until(start)
         calls = Calls()
         for call, buffers in self._batches:
-            listed = set(self._store.nodes()) if heirs else set()
+            listed = self._listed(calls) if heirs else set()
             todo = {}
             for number, holder in enumerate(self._data.holder[call].tolist(), call.start):
                 heir = heirs.get(names[holder])
@@ -119,6 +138,13 @@ class Producer:
         """Lets a draining node exit."""
         self._store.close()
 
+    def _listed(self, calls: Calls) -> set[str]:
+        try:
+            return set(self._store.nodes())
+        except plasmid.Error as error:
+            calls.errors.append(f"on {self._store.node}, {error!r}")
+            return set()
+
     def _scatter(self, todo: dict[int, tuple], job: "plasmid.Job", calls: Calls) -> dict:
         buffers, nodes = zip(*todo.values(), strict=True)
         store = self._store
@@ -129,10 +155,11 @@ class Producer:
                 failed[number] = (buffer, store.node)
                 continue
             self._saved.append((calls.ended, number, name, ref))
-            for reader in self._data.readers[number]:
+            for reader in self._data.readers(number):
                 mail[reader].append((number, ref))
         for reader, mailbox in (self._mailboxes or {}).items():
-            mailbox.send(mail.get(reader, []))
+            if reader in mail:
+                mailbox.send(mail[reader])
         return failed
 
 
@@ -140,7 +167,7 @@ class Task:
     """Fetches the index on one thread, and gathers its arguments on another as their refs come."""
 
     def __init__(
-        self, store: plasmid.Store, *, data: UnevenJob, mailbox: Mailbox, expected: int
+        self, store: plasmid.Store, *, data: UnevenJob, mailbox: Mailbox | Inbox, expected: int
     ) -> None:
         self._store, self._data = store, data
         self._mailbox, self._expected = mailbox, expected
@@ -166,8 +193,9 @@ class Task:
         self._gather([number for number, _ in arguments], [ref for _, ref in arguments], calls)
         return calls
 
-    def put_results(self, moment: float, job: "plasmid.Job", total: int) -> Calls:
-        """Saves so many bytes on its own node."""
+    def put_results(self, moment: float, job: "plasmid.Job") -> Calls:
+        """Saves results on its own node."""
+        total = round(self._data.index_bytes * _RESULTS_OVER_INDEX)
         noise, size = self._data.index_noise, max(1, total // _RESULTS // WORD) * WORD
         buffers = [noise.read(size * n, size) for n in range(_RESULTS)]
         sleep_until(moment)

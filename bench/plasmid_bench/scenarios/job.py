@@ -10,6 +10,7 @@ from functools import partial
 
 from plasmid_bench import cluster, machine, meeting, racks
 from plasmid_bench import options as parse
+from plasmid_bench.etcd import SITES
 from plasmid_bench.hosts import Hosts, add_host_options, read_hosts
 from plasmid_bench.job import across_hosts, on_mpi, on_ray, on_tcp, one_run
 from plasmid_bench.job.workload import FEWEST_NODES, PROFILES, Profile, Workload
@@ -159,8 +160,10 @@ def _choose_variants(profile: Profile, options: Namespace, hosts: Hosts | None) 
         return job | {"shuffle": "a shuffle"}
     if not options.against:
         return {"plasmid": "clean", profile.fault: profile.fault} if profile.fault else _PLASMID
-    if hosts or not profile.rate:
-        raise BenchError("--against needs capped links on one machine: give --rate, not --hosts")
+    if hosts and options.against != "tcp":
+        raise BenchError("--hosts can be --against tcp alone")
+    if not hosts and not profile.rate:
+        raise BenchError("--against needs capped links: give --rate")
     if profile.fault:
         raise BenchError("give either --against or --fault")
     if options.against == "ray":
@@ -214,7 +217,7 @@ def _read_hosts(options: Namespace) -> Hosts | None:
 def _choose_profile(options: Namespace, hosts: Hosts | None) -> Profile:
     named = PROFILES[options.profile]
     if hosts:  # Real machines are as many, and their links as fast, as they are.
-        named = dataclasses.replace(named, nodes=len(hosts.names), rate=0)
+        named = dataclasses.replace(named, nodes=len(hosts.names) - SITES * options.etcd, rate=0)
     nodes = options.nodes or named.nodes
     rate = named.rate if options.rate is None else options.rate
     connection = (

@@ -3,14 +3,16 @@
 import contextlib
 import dataclasses
 import itertools
+import json
 from argparse import Namespace
 from collections.abc import Callable, Iterator
 from functools import partial
+from pathlib import Path
 
-from plasmid_bench import meeting
+from plasmid_bench import etcd, meeting
 from plasmid_bench import options as parse
 from plasmid_bench.hosts import Hosts, add_host_options, read_hosts
-from plasmid_bench.job import wave_across_hosts, write_wave
+from plasmid_bench.job import wave_across_hosts, write_wave, write_wave_across_hosts
 from plasmid_bench.job.wave import Wave, WaveProfile, measure
 from plasmid_bench.job.workload import FEWEST_NODES
 from plasmid_bench.network import Network
@@ -47,6 +49,7 @@ _COLUMNS_IN_WRITES = {
     "later reads over calm": "late_over_calm",
     "later puts over calm": "late_put_over_calm",
 }
+_TCP_COLUMN = {"bare TCP s": "tcp_seconds"}
 _COLUMNS = {
     "tasks": "surviving_tasks",
     "failed": "failed_tasks",
@@ -82,7 +85,9 @@ def add_options(add: Callable[..., object]) -> None:
     add("--scale", type=parse.factor, default=1.0, help="multiplies index and arguments a task")
     add("--pace", type=parse.factor, default=1.0, help="multiplies the notice and the later time")
     add("--arguments", type=parse.at_least(1), help="a task; default: 400 times --scale")
+    add("--each-run", type=Path, metavar="FILE", help="append each run's figures and errors to it")
     add_host_options(add)
+    add("--against", choices=["tcp"], help="with --hosts --writes: follow each wave with bare TCP")
     add("--no-cuts", action="store_true", help="with --hosts: only freeze victims; needs no root")
 
 
@@ -92,8 +97,12 @@ def run(options: Namespace) -> dict[str, object]:
     profile = _choose_profile(options, hosts)
     if not options.writes and (options.leader or options.variant == "slow"):
         raise BenchError("--leader and --variant slow need --writes")
-    if hosts and (options.writes or options.rate):
-        raise BenchError("--writes and --rate are for one machine, not for --hosts")
+    if hosts and (options.rate or options.variant == "slow"):
+        raise BenchError("--rate and --variant slow are for one machine, not for --hosts")
+    if (options.etcd or options.against) and not (hosts and options.writes):
+        raise BenchError("--etcd and --against need --hosts and --writes")
+    if hosts and options.leader and not options.etcd:
+        raise BenchError("with --hosts, --leader needs --etcd")
     waves = _WAVES_IN_WRITES if options.writes else _WAVES
     names = list(_WAVES) if options.variant == "both" else [options.variant]
     runs: dict[str, list] = {name: [] for name in names}
@@ -105,7 +114,8 @@ def run(options: Namespace) -> dict[str, object]:
     if not options.rank:
         where = f"at {describe_rate(profile.rate)}"
         where = f"on {max(hosts.machines) + 1} machines" if hosts else where
-        _print(profile, where, results, _COLUMNS_IN_WRITES if options.writes else _COLUMNS)
+        columns = _COLUMNS_IN_WRITES if options.writes else _COLUMNS
+        _print(profile, where, results, columns | (_TCP_COLUMN if options.against else {}))
     return {"profile": dataclasses.asdict(profile), **results}
 
 
@@ -116,11 +126,14 @@ def _choose_profile(options: Namespace, hosts: Hosts | None) -> WaveProfile:
         if options.nodes or options.workers:
             raise BenchError("--nodes and --workers are for one machine, not for --hosts")
         nodes, workers, machines = len(hosts.names), 1, max(hosts.machines) + 1
+        if options.writes:  # One in eleven is a newcomer.
+            nodes -= etcd.SITES * options.etcd
+            machines = nodes = nodes - max(1, nodes // 11)
         if machines < FEWEST_NODES:
             raise BenchError(f"a wave needs {FEWEST_NODES} machines or more, not {machines}")
     racks = min(10, machines // 2)
     rate = 0 if hosts else options.rate or _RATE * (options.scale if options.writes else 1)
-    return (wave_across_hosts.HostsProfile if hosts else WaveProfile)(
+    return (wave_across_hosts.HostsProfile if hosts and not options.writes else WaveProfile)(
         nodes,
         rate,
         round(300_000_000 * options.scale),
@@ -134,7 +147,8 @@ def _choose_profile(options: Namespace, hosts: Hosts | None) -> WaveProfile:
 def _place(profile: WaveProfile, options: Namespace, hosts: Hosts | None) -> Iterator[_Measure]:
     if hosts:
         with contextlib.closing(meeting.join(hosts, options.patience)) as joined:
-            yield partial(wave_across_hosts.measure, joined, profile, options)
+            kind = write_wave_across_hosts if options.writes else wave_across_hosts
+            yield partial(kind.measure, joined, profile, options)
     elif options.writes:
         with Network([profile.rate] * write_wave.hosts_for(profile), profile.racks) as network:
             yield partial(write_wave.measure, network, profile, options.node_options)
@@ -182,4 +196,8 @@ def _run_pair(run_once: _Measure, wave: Wave, number: int, options: Namespace) -
         if f"{part}_seconds" in calm
     }
     ratios["wait_added_seconds"] = struck["wait_seconds"] - calm["wait_seconds"]
-    return struck | ratios | {f"calm_{key}": value for key, value in calm.items()}
+    figures = struck | ratios | {f"calm_{key}": value for key, value in calm.items()}
+    if options.each_run and not options.rank:
+        with options.each_run.open("a") as file:
+            print(json.dumps(dataclasses.asdict(wave) | figures), file=file)
+    return figures
