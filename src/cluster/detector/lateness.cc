@@ -152,22 +152,31 @@ void Lateness::review(PeerId peer, Awaited& awaited, Duration lived, std::size_t
   ++awaited.looks;
   if (is_queued && ++awaited.slow_pongs >= kSlowPongsToStall && is_idle_)
     stalled_until_[peer] = context_.now + kStallLasts;
-  if (peer == kSelf || detector_.presumes_alive(peer) || detector_.is_absent(peer)) return;
+  if (peer == kSelf || detector_.is_absent(peer)) return;
+  // An overloaded node asks later and less often, and goes only by the peer's kernel.
+  const bool is_presumed = detector_.presumes_alive(peer);
   const Duration limit = patience();
-  bool must_ping = is_queued || (!awaited.is_pinged && awaited.since <= context_.now - lived);
+  // A dial that broke once is tried again only at the next tick.
+  const auto is_cut = [&] {
+    return detector_.has_bad_path(peer) && !detector_.is_unreachable(peer);
+  };
+  const Duration quiet_for = context_.now - awaited.since;
+  bool must_ping = false;
   if (awaited.is_pinged) {
-    const Duration repeat = awaited.is_silent ? limit : limit / 4;
+    const Duration repeat = limit / (awaited.is_silent || is_presumed ? 1 : 4);
     must_ping = (awaited.unanswered_for + lived) / repeat > awaited.unanswered_for / repeat;
     awaited.unanswered_for += lived;
-    const bool is_excused = roster_.membership().says_it_is_slow(peers_.address(peer));
-    // A dial that broke once is tried again only at the next tick.
-    const bool is_cut = detector_.has_bad_path(peer) && !detector_.is_unreachable(peer);
+    const bool is_excused =
+        is_presumed || roster_.membership().says_it_is_slow(peers_.address(peer));
     const Cause trouble = detector_.blame(ErrorCode::kNodeUnreachable, peer).cause;
     awaited.is_silent = awaited.is_silent || trouble == Cause::kRefused ||
                         (awaited.unanswered_for >= limit && !is_excused) ||
-                        (awaited.unanswered_for >= limit / 2 && is_cut);
+                        (awaited.unanswered_for >= limit / 2 && is_cut());
+  } else {
+    must_ping = is_queued || quiet_for >= lived;
+    if (is_presumed) must_ping = quiet_for >= limit / 2 || (quiet_for >= lived && is_cut());
   }
-  if ((!must_ping && !needs_timing(awaited)) || pings_left == 0) return;
+  if ((!must_ping && (is_presumed || !needs_timing(awaited))) || pings_left == 0) return;
   --pings_left;
   awaited.timed_at = std::min(awaited.timed_at, context_.now);
   if (!std::exchange(awaited.is_pinged, true)) awaited.since = context_.now;
