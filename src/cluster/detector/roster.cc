@@ -82,7 +82,7 @@ Roster::News Roster::flush(std::uint64_t free_bytes) {
 }
 
 void Roster::count_everyone() {
-  everyone_.assign({context_.settings.self});
+  const std::vector<Address> before = std::exchange(everyone_, {context_.settings.self});
   present_lives_ = 0;
   for (const auto& [address, member] : view().members()) {
     if (member.is_absent()) continue;
@@ -92,6 +92,7 @@ void Roster::count_everyone() {
     present_lives_ ^= checksum_of(bytes_of(life));
   }
   std::ranges::sort(everyone_);
+  if (!std::ranges::includes(before, everyone_)) grew_at_ = context_.now;
 }
 
 bool Roster::refresh() {

@@ -50,6 +50,8 @@ class Roster final : private membership::ViewLinks {
   std::uint32_t take_first_partner() { return first_partner_++; }
   // Rises with each change of the members or of their states.
   std::uint64_t version() const { return version_; }
+  // When a member last became present.
+  Time grew_at() const { return grew_at_; }
   // All members but at most one have left, or have said that they are leaving. Silence, or a view
   // that is not whole yet, never makes this true.
   // `draining` has said so in a refusal, which may come before the gossip.
@@ -91,6 +93,7 @@ class Roster final : private membership::ViewLinks {
   Ring ring_;
   std::uint32_t first_partner_ = 0;
   std::uint64_t version_ = 0;
+  Time grew_at_ = Time::min();
   Time refresh_at_ = kNever;
   Time refreshed_at_ = Time::min();
   std::unique_ptr<Shares> shares_;

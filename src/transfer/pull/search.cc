@@ -219,7 +219,8 @@ Time Search::final_list_due(Time since, const Prospects& swarm) const {
   const Context& context = tools_.context;
   const Time reported = since + context.length_of(kReportWithin + 1);
   const Time drained = swarm.last_block + std::min(kSwarmGrace, context.length_of(kConnectWithin));
-  if (ref_.is_of_job()) return std::max({since, last_denial_, drained});
+  // A member that is back from retirement was in no list, and may have the last copy.
+  if (ref_.is_of_job()) return std::max({since, last_denial_, drained, tools_.roster.grew_at()});
   // A gather's later slices begin their searches when the holder has long been silent, or has long
   // been denying. Any copy that was made from it has been reported by then, and a grace for each
   // slice would add up.
