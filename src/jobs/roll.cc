@@ -78,6 +78,12 @@ bool Roll::has_counted(PeerId node) const {
   return is_known && !uncounted_.contains(node) && !unrecorded_.contains(node);
 }
 
+bool Roll::awaits_only_the_silent() const {
+  return std::ranges::all_of(uncounted_, [this](PeerId node) {
+    return silent_.contains(node) || cluster_.shares.is_silent(cluster_.peers.address(node));
+  });
+}
+
 // The first reader's call begins at once. Those that follow share one in each tick.
 bool Roll::has_missed(std::uint64_t number) {
   constexpr std::size_t kMostSought = 1 << 18;
@@ -163,8 +169,6 @@ bool Roll::has_just_left(const Address& node) const {
 // A member that has left without answering may have handed a copy to one that had answered. And one
 // that is new may have taken a copy from either. So both void what calls have shown.
 void Roll::on_new_view() {
-  for (const membership::Member& known : std::views::values(cluster_.roster.view().members()))
-    last_left_at_ = std::max(last_left_at_, known.handed_on_at);
   unsettle();
   bool is_void = false;
   std::erase_if(members_, [&](const auto& entry) {

@@ -35,6 +35,8 @@ class Roll {
   bool is_counting() const {
     return quiet_for_ < kAskAfter && !std::ranges::includes(silent_, uncounted_);
   }
+  // All that it waits for are silent by the view. Their copies are to be replaced in any case.
+  bool awaits_only_the_silent() const;
   // Whether a whole call has passed without a report of the object. If not, one is made.
   bool has_missed(std::uint64_t number);
   // The same for all objects at once: every member has answered that call or a later one, and no
@@ -52,7 +54,7 @@ class Roll {
   // A node there has just drained and ended. It may have left its copies to a node that this one
   // has yet to hear of.
   bool has_just_left(const Address& node) const;
-  bool has_any_just_left() const { return is_recent(last_left_at_); }
+  bool has_any_just_left() const { return is_recent(cluster_.roster.last_left_at()); }
 
   // It is still asked, but no repair waits for it.
   void excuse(PeerId node) { silent_.insert(node); }
@@ -97,7 +99,6 @@ class Roll {
   Map<std::uint64_t, std::uint64_t> sought_;  // The call that must end, for each object.
   Ticks quiet_for_ = 0;                       // Since the latest call or census got anywhere.
   Ticks unsought_for_ = 0;
-  Time last_left_at_ = Time::min();
 };
 
 }  // namespace plasmid::jobs

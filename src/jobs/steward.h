@@ -83,7 +83,9 @@ class Steward : public Agenda<Steward>::Entry {
     return roll_.needs_ticks() || commits_.needs_ticks() || pages_.needs_ticks() || is_passing_ ||
            must_pass_again_;
   }
-  bool is_held() const { return !is_founder_ && roll_.is_counting(); }
+  bool is_held() const {
+    return !is_founder_ && roll_.is_counting() && !roll_.awaits_only_the_silent();
+  }
   bool take_heap(std::uint64_t bytes, HeapBudget::Use use);
   wire::NumberRange window_from(std::uint64_t first);
   bool keep_what_fits(std::vector<wire::Holding>& holdings);

@@ -137,6 +137,7 @@ void View::replace(Member& member, const Record& record) {
   const bool is_counted = has_majority(record) && !member.is_absent();
   if (!is_counted || !is_same_life || before.record.counter != record.counter) {
     suspected_for_.erase(record.address);
+    if (std::exchange(member.lingers, false)) changed_.insert(record.address);
   }
   if (is_counted) suspected_for_.try_emplace(record.address, 0);
   if (member.is_absent() && !before.is_absent()) member.absent_since = now_;
@@ -210,6 +211,7 @@ void View::forget(const Address& address) {
 void View::tick() {
   std::vector<Address> down;
   for (auto& [address, ticks] : suspected_for_) {
+    if (!std::exchange(members_.at(address).lingers, true)) changed_.insert(address);
     if (++ticks >= kDownAfter) down.push_back(address);
   }
   for (const Address& address : down) {

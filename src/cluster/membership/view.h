@@ -42,6 +42,7 @@ struct Member {
   std::uint64_t room() const;
 
   Record record;                    // With kDown if this node has it down.
+  bool lingers = false;             // A suspect that has let a tick come without refuting.
   std::uint64_t hash = 0;           // Of the address.
   Time absent_since{};              // When this node found it down or gone.
   Time restarted_at = Time::min();  // When this node last saw a new incarnation replace another.

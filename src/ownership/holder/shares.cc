@@ -68,6 +68,13 @@ bool Shares::is_absent(const Address& node) const {
                                               : unreachable_.contains(node);
 }
 
+bool Shares::is_silent(const Address& node) const {
+  const wire::RosterEntry* entry = roster_.ring().find(node);
+  if (entry == nullptr || entry->health != wire::Health::kSilent) return false;
+  const membership::Member* member = roster_.view().find(node);
+  return node != context_.settings.self && member != nullptr && member->lingers;
+}
+
 void Shares::set_unreachable(PeerId stranger, bool is_unreachable) {
   if (!is_unreachable && unreachable_.empty()) return;
   const Address& address = peers_.address(stranger);
@@ -89,7 +96,7 @@ PeerId Shares::steward_of(OwnerId id) {
 
 PeerId Shares::steward_at(const Address& owner_node) {
   constexpr std::size_t kMostHeirs = 4096;
-  if (!is_absent(owner_node)) return peers_.id_of(owner_node);
+  if (!is_absent(owner_node) && !is_silent(owner_node)) return peers_.id_of(owner_node);
   if (std::exchange(heirs_version_, version()) != version() || heirs_.size() > kMostHeirs)
     heirs_ = {};
   const auto [heir, is_new] = heirs_.try_emplace(owner_node);
@@ -101,14 +108,14 @@ PeerId Shares::steward_at(const Address& owner_node) {
 std::vector<PeerId> Shares::ranking_of(const Address& owner_node) {
   std::size_t count = 4;
   std::vector<PeerId> nodes;
-  if (!is_absent(owner_node)) nodes.push_back(peers_.id_of(owner_node));
+  if (!is_absent(owner_node) && !is_silent(owner_node)) nodes.push_back(peers_.id_of(owner_node));
   const std::uint64_t owner_hash = wire::digest_of(owner_node);
   std::vector<std::pair<std::uint64_t, const Address*>> ranked;
   for (const Address& node : roster_.nodes().first(roster_.nodes().size() - roster_.closed())) {
     const std::array<std::uint64_t, 2> pair{owner_hash, hash_value(node)};
     if (node == owner_node) {
-      --count;
-    } else {
+      count -= nodes.size();
+    } else if (!is_silent(node)) {
       ranked.emplace_back(checksum_of(bytes_of(pair)), &node);
     }
   }

@@ -116,15 +116,18 @@ class Shares {
   // Its home is this node. REQUIRES: is_share(copy.id.owner)
   Ref ref_of(const Copy& copy) const;
 
-  // The owner's address, unless that is down or gone. Otherwise its heir.
+  // The owner's address, unless that is absent or silent. Otherwise its heir.
   // REQUIRES: is_share(id)
   PeerId steward_of(OwnerId id);
   PeerId steward_of(const Ref& ref) { return steward_of(learn(wire::route_of(ref)).id); }
   PeerId steward_at(const Address& owner_node);
-  // The steward, and then its heirs, up to four that are neither absent nor draining.
+  // The steward, and then its heirs, up to four that are not absent, silent or draining.
   std::vector<PeerId> ranking_of(const Address& owner_node);
   // The view says nothing of a node that is no member, so its last dial does.
   bool is_absent(const Address& node) const;
+  // It has been a suspect for a tick, and no overload explains that. This begins repairs, and is no
+  // ground for a verdict.
+  bool is_silent(const Address& node) const;
   void set_unreachable(PeerId stranger, bool is_unreachable);
   void set_unreached(Share& share, PeerId steward) {
     if (std::exchange(share.unreached, steward) != steward) ++stranger_changes_;
