@@ -114,7 +114,7 @@ class _Run:
         self._host, self._profile, self._data = host, profile, data
         self._wave, self._victims, self._calm = wave, victims, calm
         self._is_victim, self._is_producer = host.rank in victims, host.rank in profile.producers
-        self._is_timed = host.has_node and not self._is_victim
+        self._makes_calls = host.is_task or self._is_producer
         spare = range(profile.nodes, len(host.hosts.names) - len(host.site_ranks))
         self._heirs = dict(zip(victims, spare, strict=False))
         self._own: dict[str, Any] = {}  # What this host has to report.
@@ -139,13 +139,13 @@ class _Run:
         elif host.rank in self._heirs.values() and not self._calm:
             host.launch_node()
             self._own["joined_seconds"] = time.monotonic() - struck
-        elif host.has_node:
+        elif self._makes_calls:
             self._note_first_calls(host.answer("the job"), start)
         host.meeting.step("the job")
         if self._wave.is_silent and not self._calm:
             sleep_until(struck + self._wave.late_seconds)
         self._after_the_wave(job, struck + self._wave.notice_seconds)
-        if self._is_timed and host.is_task:
+        if host.is_task and not self._is_victim:
             host.ask("the check", "check")
         return host.meeting.step("the check", self._own, _combine)
 
@@ -158,10 +158,12 @@ class _Run:
         if host.is_task:
             expected = int(data.letters_for(self._victims)[host.rank])
             role = partial(_Task, data=data, host=host, expected=expected)
-        else:
+        elif self._is_producer:
             role = partial(_Producer, data=data, host=host, is_victim=self._is_victim)
+        else:
+            role = partial(Driver, data=data)
         host.start_worker(partial(_Driving, data=data, role=role))
-        driver = next(victim for victim in self._victims if victim in profile.tasks)
+        driver = self._victims[0]
         is_driver = host.rank == driver
         said = host.ask("sealing the index", "save", self._wave.copies) if is_driver else None
         job, index = host.meeting.step("preparing a worker", said, lambda said: said[driver])
@@ -186,13 +188,14 @@ class _Run:
         """Returns once this host is gone, and its worker has nothing more to say."""
         host, until = self._host, struck + self._wave.notice_seconds
         host.expect_end()
-        is_done = not host.has_node
+        is_done = not self._makes_calls
         if host.site and self._wave.notice_seconds:
             host.site.terminate()
         elif self._wave.notice_seconds:
             os.kill(host.node.pid, signal.SIGTERM)
-            if is_done := host.worker.connection.poll(until - time.monotonic()):
+            if not is_done and (is_done := host.worker.connection.poll(until - time.monotonic())):
                 host.worker.answer()
+            if is_done:
                 host.ask("closing", "close")
             while host.node.running and time.monotonic() < until:
                 time.sleep(0.05)

@@ -133,7 +133,7 @@ def _choose_profile(options: Namespace, hosts: Hosts | None) -> WaveProfile:
             raise BenchError(f"a wave needs {FEWEST_NODES} machines or more, not {machines}")
     racks = min(10, machines // 2)
     rate = 0 if hosts else options.rate or _RATE * (options.scale if options.writes else 1)
-    return (wave_across_hosts.HostsProfile if hosts and not options.writes else WaveProfile)(
+    return (wave_across_hosts.HostsProfile if hosts else WaveProfile)(
         nodes,
         rate,
         round(300_000_000 * options.scale),

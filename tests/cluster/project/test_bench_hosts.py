@@ -3,6 +3,7 @@
 import contextlib
 import json
 import os
+import shutil
 import signal
 import socket
 import subprocess
@@ -11,8 +12,10 @@ from pathlib import Path
 
 import pytest
 
+from benchmarks import needs_root
 from plasmid import machine
 from plasmid_bench.hosts import Hosts
+from plasmid_bench.network import Network
 
 JOB = [sys.executable, "-m", "plasmid", "bench", "job", "--profile=larkspur", "--scale=0.005"]
 HOSTS = 13  # The driver, ten tasks and two producers.
@@ -138,3 +141,32 @@ def test_a_wave_takes_whole_machines_and_fails_no_other_task(launcher, tmp_path)
     (run,) = json.loads((tmp_path / "out").read_text())["silent"]["runs"]
     # Machines 0 and 5 go, with the driver and the tasks of ranks 5 and 10.
     assert (run["surviving_tasks"], run["failed_tasks"]) == (8, 0)
+
+
+def test_the_job_is_compared_with_bare_tcp(launcher, tmp_path):
+    options = ["--runs=1", "--mode=cold", "--against=tcp"]
+    others = [launcher.start(rank, *options) for rank in range(1, HOSTS)]
+    said, errors = launcher.start(0, *options, f"--json={tmp_path}/out").communicate()
+    assert "bare TCP, cold" in said, errors
+    assert [(host.communicate()[0], host.wait()) for host in others] == [("", 0)] * len(others)
+    assert json.loads((tmp_path / "out").read_text())["tcp"]["cold"]["worst"]["seconds"] > 0
+
+
+@needs_root
+@pytest.mark.skipif(not shutil.which("etcd"), reason="needs etcd")
+@pytest.mark.parametrize("variant", ["silent", "notice"])
+def test_hosts_and_the_leading_catalog_go_during_writes(launcher, tmp_path, variant):
+    launcher.command = [*JOB[:4], "wave", "--writes", "--etcd", "--leader", "--against=tcp"]
+    launcher.command += [f"--variant={variant}", "--runs=1", "--scale=0.02", "--pace=0.2"]
+    with Network([100e6] * HOSTS) as network:
+        launcher.host_file.write_text("".join(f"{network.address(n)}\n" for n in range(HOSTS)))
+        hosts = []
+        for rank in range(HOSTS):
+            with network.inside(rank):
+                hosts.append(launcher.start(rank, f"--each-run={tmp_path}/runs"))
+        said = [host.communicate() for host in hosts]
+    assert [host.returncode for host in hosts] == [0] * HOSTS, said[0]
+
+    run = json.loads((tmp_path / "runs").read_text())
+    assert (run["errors"], run["calm_errors"]) == ([], [])
+    assert run["joined_seconds"] > 0 and run["tcp_seconds"] > 0
