@@ -101,8 +101,11 @@ class JobAmbushes : Script {
   }
 
   // No member is down within 12 ticks. One that only hears nothing may void a suspicion by chance.
-  void holder_is_replaced_while_it_is_suspect() {
-    const NodeId home = ranking()[1];
+  void holder_is_replaced_while_it_is_suspect() { is_replaced_while_suspect(ranking()[1]); }
+  void founder_is_replaced_while_it_is_suspect() { is_replaced_while_suspect(founder_); }
+
+ private:
+  void is_replaced_while_suspect(NodeId home) {
     const Objects objects = put(2, {home});
     run_.advance(dice_.up_to(timeout_));
     faults_.pause(home, 3 * timeout_);
@@ -113,7 +116,6 @@ class JobAmbushes : Script {
     run_.violate("job case", "a repair waits until n{} is down", home);
   }
 
- private:
   Shares& shares_on(NodeId node) { return machines_[node]->core().transfer().roster().shares(); }
 
   // The founder, its heir, and the other two recorders.
@@ -156,7 +158,8 @@ void lay_job_ambush(const Stage& stage) {
       {&JobAmbushes::only_the_recorders_leave, &JobAmbushes::heir_misses_a_holder,
        &JobAmbushes::heir_is_ahead_of_a_holder, &JobAmbushes::steward_sleeps_through_a_restart,
        &JobAmbushes::scatter_meets_a_silent_node,
-       &JobAmbushes::holder_is_replaced_while_it_is_suspect});
+       &JobAmbushes::holder_is_replaced_while_it_is_suspect,
+       &JobAmbushes::founder_is_replaced_while_it_is_suspect});
   (ambushes.*ambush)();
 }
 

@@ -202,6 +202,11 @@ bool TestNode::talk_to_catalog() {
   return true;
 }
 
+bool TestNode::is_unacknowledged(PeerId link) const {
+  const TestNode* peer = cluster_.find(number_at(link));
+  return peer != nullptr && peer->has_silent_kernel;
+}
+
 void TestNode::disconnect(PeerId link) {
   if (is_catalog_link(link)) return hang_up_on_catalog();
   unsorted_[link].clear();
@@ -375,7 +380,7 @@ void Cluster::restart(int number, bool has_proof) {
   Settings settings{.self = node(number),
                     .incarnation = ++lives_ << 40U,
                     .inflight_bytes = options_.inflight_bytes,
-                    .timeout = kTimeout,
+                    .timeout = options_.timeout,
                     .full_timeout = kFullTimeout,
                     .orphan_time = 1000 * kTimeout,
                     .catalogs = std::vector{TestCatalog::address()},

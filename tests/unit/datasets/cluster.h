@@ -105,6 +105,7 @@ class TestNode final : private Links, private WorkerLinks {
   std::vector<Ref> listed;
   std::vector<Ref> lost;
   bool is_paused = false;
+  bool has_silent_kernel = false;  // Others can tell that it acknowledges nothing.
   bool is_cut_from_catalog = false;
   bool are_loaders_slow = false;
   bool asks_for_copies = true;
@@ -121,6 +122,7 @@ class TestNode final : private Links, private WorkerLinks {
   }
   void send_piece(PeerId peer, wire::Piece piece, std::uint64_t offset) override;
   void disconnect(PeerId link) override;
+  bool is_unacknowledged(PeerId link) const override;
 
   bool run(Time now);
   bool talk_to_catalog();
@@ -177,6 +179,7 @@ class Cluster {
     int racks = 0;                 // The nodes take turns at them.
     HeapCounter* gauge = nullptr;  // Of node 0.
     bool keeps_view = true;
+    Duration timeout = kTimeout;  // Of the nodes.
   };
 
   explicit Cluster(int nodes) : Cluster(nodes, {}) {}
