@@ -302,7 +302,7 @@ void Handovers::open_more(Line& line, bool is_further) {
   Numbers others;
   std::size_t seen = 0;
   for (; line.open.size() < most && has_more() && seen < kCopiesInStep; ++seen) {
-    const auto [number, backer] =
+    const auto [number, backer, is_sole_witness] =
         is_further ? line.put_off.front() : Backed{line.waiting.front(), kSelf};
     is_further ? line.put_off.pop_front() : line.waiting.pop_front();
     const Copy* copy = store_.find({line.owner, number});
@@ -314,8 +314,8 @@ void Handovers::open_more(Line& line, bool is_further) {
     Handover& handover = begin(line, number);
     handover.backer = backer;
     handover.is_for_further_copies = is_further;
-    const bool is_only_primary = copy->primary && copies_of(line.owner) <= 1;
-    if (moves_itself(line) && (is_only_primary || line.is_steward_late)) {
+    const bool needs_no_hints = copy->primary && (copies_of(line.owner) <= 1 || is_sole_witness);
+    if (moves_itself(line) && (needs_no_hints || line.is_steward_late)) {
       move(line, number, nullptr);
       // One question finds out whether the steward is back.
       if (line.is_steward_late && others.empty()) others.push_back(number);

@@ -132,6 +132,7 @@ class Handovers {
   struct Backed {
     std::uint64_t number;
     PeerId backer;
+    bool is_sole_witness = false;  // The steward has named no other, so it is not asked again.
   };
 
   struct Handover {

@@ -223,7 +223,8 @@ void Handovers::set_aside(Line& line, std::uint64_t number) {
     line.was_refused = true;
     stage_ = std::min(stage_, Stage::kOfStalledWorkers);
   } else if (!line.is_share || !handover.is_for_further_copies) {
-    line.put_off.push_back({number, handover.backer});
+    const bool was_named = line.is_share && handover.vouches == 1 && !handover.tried->has_turn;
+    line.put_off.push_back({number, handover.backer, was_named});
   } else {
     const bool lacks_nodes = handover.vouches >= takers_seen_;
     (lacks_nodes ? line.short_of_nodes : line.refused_by_all).push_back({number, handover.backer});
