@@ -223,7 +223,8 @@ void Core::flush_roster() {
 void Core::on_new_roster() {
   if (layer_) layer_->on_new_roster();
   for (auto& [id, worker] : workers_) {
-    if (OwnerPort* owner = worker->owner()) owner->on_new_roster();
+    OwnerPort* owner = transfer_.roster().shares().is_share(id) ? nullptr : worker->owner();
+    if (owner != nullptr) owner->on_new_roster();
   }
 }
 

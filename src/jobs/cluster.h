@@ -46,13 +46,6 @@ class Cluster {
   // All members that are not absent.
   std::vector<PeerId> everyone() { return present_among(roster.everyone()); }
 
-  // All stewards share it.
-  const std::shared_ptr<const Ring>& ring() {
-    if (std::exchange(ring_version_, roster.version()) != roster.version() || !ring_)
-      ring_ = std::make_shared<const Ring>(roster.ring());
-    return ring_;
-  }
-
   void on_reset(PeerId node) { reset_at_[node] = context.now; }
   bool must_repeat(PeerId node, Time sent) {
     const Time* reset = find_in(reset_at_, node);
@@ -81,8 +74,6 @@ class Cluster {
   }
 
   Map<PeerId, Time> reset_at_;
-  std::shared_ptr<const Ring> ring_;
-  std::uint64_t ring_version_ = 0;
 };
 
 // Lists and counts are not kept waiting for longer by a long --timeout.

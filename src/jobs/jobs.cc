@@ -248,16 +248,31 @@ void Jobs::on_timed_out(PeerId node) {
 
 void Jobs::follow_view() {
   if (std::exchange(view_version_, cluster_.shares.version()) == cluster_.shares.version()) return;
-  for (const auto& [id, steward] : stewards_) {
-    steward->on_new_view();
+  for (Steward& steward : agenda_.restless) {
+    const OwnerId id = steward.wake().share().id;
     if (cluster_.shares.steward_of(id) != kSelf) resigning_.push_back(id);
   }
+  wake_the_concerned();
   notice_restarts();
   turns_.on_new_view();
   cluster_.uncounted.forget_if([&](OwnerId id) { return cluster_.shares.steward_of(id) != kSelf; });
   publisher_.on_new_view();
   closer_.on_new_view();
   reports_.on_new_view();
+}
+
+// Copies spread to a new rack, and no view says which stranger has changed. Both are rare.
+void Jobs::wake_the_concerned() {
+  Roster& roster = cluster_.tools.transfer.roster();
+  for (const PeerId node : roster.take_changed()) {
+    const Set<OwnerId>* owners = find_in(cluster_.tools.owners_by_holder, node);
+    for (const OwnerId id : owners != nullptr ? *owners : Set<OwnerId>()) {
+      if (Steward* steward = find_steward(id)) steward->wake();
+    }
+  }
+  const std::pair now{roster.ring().open_racks(), view_version_ - roster.version()};
+  if (std::exchange(racks_and_strangers_, now) == now) return;
+  for (const auto& [id, steward] : stewards_) steward->wake();
 }
 
 // Nobody watches the holder of a sole copy, and one that restarts quickly is never down.

@@ -102,6 +102,7 @@ class Jobs {
   void resign(OwnerId id);
   void forget(OwnerId id);
   void follow_view();
+  void wake_the_concerned();
   void notice_restarts();
   void take_changes();
   void apply_ends();
@@ -125,7 +126,7 @@ class Jobs {
   Closer closer_{cluster_};
   WitnessLog witness_log_{cluster_};
   Forwarder forwarder_{cluster_, witness_log_, reports_};
-  Agenda<Steward> agenda_;
+  StewardAgenda agenda_;
   Stewards stewards_;
   Turns turns_{cluster_, stewards_, [this](Share& share) { steward_for(share); },
                [this](OwnerId share) { resign(share); }};
@@ -136,6 +137,7 @@ class Jobs {
   Time guarded_at_ = kNever;         // The last flush, if some holders were guarded then.
   Time checked_lapse_ = Time::min();
   std::uint64_t view_version_ = 0;
+  std::pair<std::size_t, std::uint64_t> racks_and_strangers_;  // Then.
   Map<PeerId, Life> lives_;  // Of the members that were present in that view.
   std::uint64_t round_count_ = 0;
   bool has_swept_ = false;  // In this round of the Core.

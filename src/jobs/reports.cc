@@ -242,14 +242,6 @@ void Reports::check_in(OwnerId id) {
   busy_.insert(id);
 }
 
-bool Reports::have_stewards() {
-  return std::ranges::all_of(held_, [this](auto& entry) {
-    if (!cluster_.store.holds_any_of(entry.first)) return true;
-    const Feed* feed = entry.second.feed_to(cluster_.shares.steward_of(entry.first));
-    return feed != nullptr && feed->term != wire::kNoTerm;
-  });
-}
-
 void Reports::forget(OwnerId id) {
   Held* held = find_in(held_, id);
   if (held == nullptr) return;

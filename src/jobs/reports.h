@@ -30,8 +30,6 @@ class Reports {
   // Sends its steward a report even if nothing has changed, for what the answer may say.
   void check_in(OwnerId id);
   void forget(OwnerId id);
-  // Each share that has a copy here has a steward that knows so.
-  bool have_stewards();
   bool is_busy(OwnerId id) const { return busy_.contains(id); }
 
   void on_new_view();

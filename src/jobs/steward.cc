@@ -20,7 +20,7 @@ void deliver_all(Buffer& messages, Handle handle) {
 
 }  // namespace
 
-Steward::Steward(Cluster& cluster, Agenda<Steward>& agenda, Share& share, bool is_founder,
+Steward::Steward(Cluster& cluster, StewardAgenda& agenda, Share& share, bool is_founder,
                  wire::NumberRange window)
     : cluster_(cluster),
       agenda_(agenda),
@@ -36,6 +36,7 @@ Steward::Steward(Cluster& cluster, Agenda<Steward>& agenda, Share& share, bool i
           [this](std::uint64_t bytes) { return permit_.ask(bytes); }),
       roll_(cluster, share.route(), is_founder, window) {
   directory().rely_on_node_for_pauses();
+  enlist(agenda_.restless, *this);
   if (is_founder) reported_.emplace();
   if (share.unreached != kSelf) roll_.excuse(share.unreached);
 }
@@ -264,7 +265,9 @@ bool Steward::on_message(const wire::Message& message) {
   // The answer to a worker's kind of report would drop the copies that an heir has yet to hear of.
   if (message.kind == wire::Report::kKind) return false;
   if (const auto roster = message.as<wire::Roster>()) {
-    directory_.on_roster(*roster, cluster_.ring(), cluster_.context.now);
+    // The node's own Ring, which outlasts every steward.
+    const std::shared_ptr<const Ring> ring(std::shared_ptr<void>(), &cluster_.roster.ring());
+    directory_.on_roster(*roster, ring, cluster_.context.now);
     return true;
   }
   if (const auto lookup = message.as<wire::Lookup>()) {
@@ -359,6 +362,7 @@ void Steward::hint_again() {
 }
 
 void Steward::flush() {
+  if (view_version_ != cluster_.shares.version()) wake();
   if (hint_again_at_ <= cluster_.context.now) hint_again();
   deliver_all(heard_, [this](const wire::Message& message) { return on_message(message); });
   const Time now = cluster_.context.now;
@@ -372,7 +376,10 @@ void Steward::flush() {
   deliver_all(said_, [this](const wire::Message& message) { return pass_on(message); });
   pages_.flush();
   report();
-  agenda_.schedule(*this, deadline(), needs_ticks());
+  const Time due = deadline();
+  agenda_.schedule(*this, due, needs_ticks());
+  const bool rests = is_founder_ && due == kNever && !needs_ticks();
+  rests ? ListHook<Steward>::unlink() : enlist(agenda_.restless, *this);
   if (!is_flushed()) wake();
 }
 
@@ -383,9 +390,16 @@ Time Steward::deadline() const {
                   cluster_.context.now);
 }
 
-void Steward::on_new_view() {
-  roll().on_new_view();
+Steward& Steward::wake() {
+  agenda_.wake(*this);
+  if (std::exchange(view_version_, cluster_.shares.version()) == cluster_.shares.version())
+    return *this;
+  OwnerPort* port = cluster_.tools.workers.at(share_.id)->owner();
+  if (port == nullptr) return *this;  // It is resigning.
+  port->on_new_roster();
+  roll_.on_new_view();
   must_pass_again_ = must_pass_again_ || !window_.is_all();
+  return *this;
 }
 
 // As long as the heap allows. The shortest fits in the overdraft.

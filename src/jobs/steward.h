@@ -19,10 +19,17 @@
 
 namespace plasmid::jobs {
 
-// It is flushed only after wake(), which all that can give it work must call.
-class Steward : public Agenda<Steward>::Entry {
+class Steward;
+
+struct StewardAgenda : Agenda<Steward> {
+  List<Steward> restless;  // Heirs, and founders with work in hand. Any member may concern them.
+};
+
+// It is flushed only after wake(), which all that can give it work must call. That is also when it
+// catches up with the view, so a founder at rest sleeps through changes that spare its holders.
+class Steward : public Agenda<Steward>::Entry, public ListHook<Steward> {
  public:
-  Steward(Cluster& cluster, Agenda<Steward>& agenda, Share& share, bool is_founder,
+  Steward(Cluster& cluster, StewardAgenda& agenda, Share& share, bool is_founder,
           wire::NumberRange window);
 
   Share& share() const { return share_; }
@@ -60,7 +67,7 @@ class Steward : public Agenda<Steward>::Entry {
   // Passes messages both ways between the directory and its Worker.
   void flush();
   bool is_flushed() const { return heard_.empty() && said_.empty(); }
-  void on_new_view();
+  Steward& wake();
   // Returns the window with which to begin anew, if any.
   std::optional<wire::NumberRange> tick();
   // It is in the middle of nothing, though it may have failed.
@@ -74,10 +81,6 @@ class Steward : public Agenda<Steward>::Entry {
   bool is_spent_after_round();
 
  private:
-  Steward& wake() {
-    agenda_.wake(*this);
-    return *this;
-  }
   Time deadline() const;
   bool needs_ticks() const {
     return roll_.needs_ticks() || commits_.needs_ticks() || pages_.needs_ticks() || is_passing_ ||
@@ -102,10 +105,11 @@ class Steward : public Agenda<Steward>::Entry {
   void hint_again();
 
   Cluster& cluster_;
-  Agenda<Steward>& agenda_;
+  StewardAgenda& agenda_;
   Share& share_;
   const bool is_founder_;
   const wire::NumberRange window_;
+  std::uint64_t view_version_ = cluster_.shares.version();
   Buffer heard_;
   Buffer said_;
   Permits::Permit permit_{cluster_.permits,

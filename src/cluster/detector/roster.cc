@@ -77,6 +77,7 @@ Roster::News Roster::flush(std::uint64_t free_bytes) {
     const std::optional<PeerId> peer = peers_.find(address);
     if (peer && peer != kSelf) news.peers.push_back(*peer);
   }
+  unrefreshed_.insert(news.peers.begin(), news.peers.end());
   news.has_changed = refresh_at_ <= context_.now && refresh();
   return news;
 }
@@ -85,6 +86,7 @@ void Roster::count_everyone() {
   const std::vector<Address> before = std::exchange(everyone_, {context_.settings.self});
   present_lives_ = 0;
   for (const auto& [address, member] : view().members()) {
+    last_left_at_ = std::max(last_left_at_, member.handed_on_at);
     if (member.is_absent()) continue;
     if (address != context_.settings.self) everyone_.push_back(address);
     if (!member.is_heard_of() || context_.settings.has_fixed_roster) continue;
@@ -100,6 +102,7 @@ bool Roster::refresh() {
   refresh_at_ = kNever;
   refreshed_at_ = context_.now;
   ++version_;
+  changed_.merge(std::exchange(unrefreshed_, {}));
   std::vector<Address> nodes;
   std::vector<Address> closed;
   std::vector<wire::RosterEntry> entries;

@@ -52,6 +52,10 @@ class Roster final : private membership::ViewLinks {
   std::uint64_t version() const { return version_; }
   // When a member last became present.
   Time grew_at() const { return grew_at_; }
+  // The latest Member::handed_on_at.
+  Time last_left_at() const { return last_left_at_; }
+  // The peers whose entries have changed in the refreshes since the last call.
+  Set<PeerId> take_changed() { return std::exchange(changed_, {}); }
   // All members but at most one have left, or have said that they are leaving. Silence, or a view
   // that is not whole yet, never makes this true.
   // `draining` has said so in a refusal, which may come before the gossip.
@@ -94,6 +98,9 @@ class Roster final : private membership::ViewLinks {
   std::uint32_t first_partner_ = 0;
   std::uint64_t version_ = 0;
   Time grew_at_ = Time::min();
+  Time last_left_at_ = Time::min();
+  Set<PeerId> changed_;
+  Set<PeerId> unrefreshed_;
   Time refresh_at_ = kNever;
   Time refreshed_at_ = Time::min();
   std::unique_ptr<Shares> shares_;

@@ -52,6 +52,7 @@ bool Holders::is_down_at(const Address& address) const {
 
 void Holders::on_roster(const wire::Roster& roster, std::shared_ptr<const Ring> ring) {
   ring_ = std::move(ring);
+  open_racks_ = ring_->open_racks();
   const bool has_new_partner =
       std::exchange(first_partner_, roster.first_partner) != roster.first_partner;
   for (HolderIndex index = 0; index < holders_.size(); ++index) follow_ring(index, has_new_partner);

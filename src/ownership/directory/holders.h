@@ -150,7 +150,7 @@ class Holders {
   // Racks count only if the owner's own node has a label.
   bool have_racks() const { return rack(kOwnNode).value_or(wire::Rack{}) != wire::Rack{}; }
   // Primaries that share a rack move apart, to the racks of the members that are up.
-  std::size_t racks_to_spread_over() const { return have_racks() ? ring_->open_racks() : 0; }
+  std::size_t racks_to_spread_over() const { return have_racks() ? open_racks_ : 0; }
   // The nodes that have no label are one rack.
   std::optional<wire::Rack> rack(HolderIndex index) const { return holders_[index].rack; }
 
@@ -241,6 +241,7 @@ class Holders {
   Set<HolderIndex> disconnected_;
   Set<HolderIndex> expected_;  // To answer by the next tick.
   std::shared_ptr<const Ring> ring_;
+  std::size_t open_racks_ = 0;  // At the last on_roster(). A steward's Ring changes in place.
   CopyPlans copy_plans_;
   std::uint32_t first_partner_ = 0;
   Serial probes_sent_ = 0;
