@@ -6,6 +6,7 @@ import secrets
 import socket
 import time
 from argparse import Namespace
+from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
@@ -155,7 +156,7 @@ class Host:
             cuts = [Cutter(peer, port).cut("cut") for port in ports]
         return partial(self._enter, cuts)
 
-    def _enter(self, cuts: list[contextlib.AbstractContextManager]) -> None:
+    def _enter(self, cuts: Sequence[contextlib.AbstractContextManager]) -> None:
         for cut in cuts:
             self._cleanup.enter_context(cut)
 

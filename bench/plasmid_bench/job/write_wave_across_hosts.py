@@ -155,6 +155,7 @@ class _Run:
         if not host.has_node and rack == self._victims[0] % profile.rack_count:
             rack = (rack + 1) % profile.rack_count  # It may be the one that falls silent.
         host.start_node(write_wave.store_size(profile, data), f"--rack=rack{rack}")
+        role: partial
         if host.is_task:
             expected = int(data.letters_for(self._victims)[host.rank])
             role = partial(_Task, data=data, host=host, expected=expected)
