@@ -66,7 +66,16 @@ That is the state that a refused dial already gave, in which calls still wait fo
 With 20 nodes and one frozen, the first repair's bytes came after 2.9, 2.5 and 2.5 s, against 7.0, 7.4 and 6.6 s.
 A node that can send but hears nothing may void a suspicion by chance, when it next tells of its room. Its copies are then replaced later.
 
-A share whose founder went with the rack still waits until that node is down. Its heir repairs nothing until its census is complete, and the census waits for the silent members.
+A share whose founder went with the rack at first waited until that node was down. Now it passes to its heir once the founder has been a suspect at a tick of the view, and overload does not excuse that.
+The heir's repairs wait for its census, but not for the answers of such suspects. Its verdicts still do. Two stewards of one share were already safe, since views are only advice.
+The tick spares a census of all members for a suspicion that lasts 5 ms. The heir cannot probe the founder first, as a founder probes a holder, since every holder must reach the same heir from its own view.
+
+### An overloaded writer
+On 32 idle cores, 40 and 300 nodes met the goal, but with 600 and 1,000 the slowest scatter took 9 s. No call failed.
+A trace of 200 nodes on four cores showed why. A node whose timers are 3 ms late rations its probes, and so presumed every home alive and pinged none, even while its kernel had had no answer from that home for seconds.
+One core that a node shares with a worker is enough for that state, so it is no artefact of one machine.
+
+Such a node now pings a home whose path is bad, and any other after half a patience. It passes a home over only if the kernel there is silent too.
 
 ### Holders that have left
 The fetch granted to a home that the view had as gone, and would not turn while that grant was "on its way". Now it grants nothing there, and asks the steward at once.

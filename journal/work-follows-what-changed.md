@@ -70,7 +70,7 @@ Counters in the code would see only the loops that someone had thought of. The p
 | A broken link visited every share with a copy here | 70 |
 | A broken link, a restart or a late pong visited every worker, and woke every steward. This was found by reading, and fixed before it was counted | |
 
-**What still walks.** A change of the view wakes each steward, which looks at its holders. `stats()` and the status walk the shares, on request. A stopping node looks at all members in each poll.
+**What still walks.** A change of the view wakes [the stewards that it concerns](idle-jobs.md#a-change-of-the-view), and looks at each worker's entry. `stats()` and the status walk the shares, on request. A stopping node looks at all members in each poll.
 
 **The count is of one tick, and depends on its phase.** After an unrelated change, the probes of 25 of 40 peers fell into that tick in one run alone, and passed for a loop. The count of idle things now has 8 peers, which hides a cost of under 0.25 instructions for each pair of peer and thing.
 Three ticks in a row took 64,000 instructions beside 200 things of each kind, and over 400,000 beside 1,200. That may be the renewal of leases, or a walk. It is not traced. `PushQueues::tick` also walks its table of destinations.

@@ -22,11 +22,11 @@ class SlowHolders : public CoreFixture {
     EXPECT_THAT(take<wire::Got>(replies()), IsEmpty());
   }
 
-  void answer_as_steward(int holder) {
+  void answer_as_steward(int holder, bool is_complete = false) {
     answer_pings(1);
     for (const auto& lookup : take<wire::Lookup>(sent_to(1))) {
       hear(1, encoded(wire::Found{{kOwner}, node(holder)}, {1}));
-      hear(1, encoded(wire::Listed{{kOwner}, lookup.tag}, {{wire::Fate::kLive, 0}}));
+      hear(1, encoded(wire::Listed{{kOwner}, lookup.tag}, {{wire::Fate::kLive, is_complete}}));
     }
   }
 
@@ -53,6 +53,17 @@ TEST_F(SlowHolders, TheNodeToWhichOneHasDrainedHasHalfATimeoutToAnswer) {
   reset(2);
   reset(2, Cause::kRefused);
   EXPECT_THAT(ticks_until_lost(3), is_in_time());
+}
+
+TEST_F(SlowHolders, NoListIsFinalThatIsOlderThanTheLatestMember) {
+  reset(2);
+  pass(1);
+  answer_as_steward(2, true);
+  pass(1);
+  EXPECT_THAT(take<wire::Lookup>(sent_to(1)), IsEmpty());
+  core_.membership().expect(std::array{node(0), node(1), node(2), node(3)});
+  pass(1);
+  EXPECT_THAT(take<wire::Lookup>(sent_to(1)), SizeIs(1));
 }
 
 }  // namespace
