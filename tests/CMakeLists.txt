@@ -21,5 +21,8 @@ target_link_libraries(client_stress PRIVATE plasmid::client)
 add_executable(client_waits cluster/client_waits.cc)
 target_link_libraries(client_waits PRIVATE plasmid::client)
 
+add_executable(client_restart cluster/client_restart.cc)
+target_link_libraries(client_restart PRIVATE plasmid::client)
+
 add_executable(client_churn cluster/client_churn.cc)
 target_link_libraries(client_churn PRIVATE plasmid::client)

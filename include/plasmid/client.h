@@ -282,7 +282,10 @@ class ShuffleWriter;
 
 // A worker's connection to its node. The connection is the owner of every object that it creates,
 // unless the object is detached or a job's. Those objects end when it is closed or destroyed, or
-// when the process exits.
+// when the process exits, or when the node does.
+//
+// Once a node is back at the same socket, the next call connects again, as a new owner. Calls that
+// were under way fail and are not repeated. Views stay valid, and the client keeps its jobs.
 //
 // All calls are safe from any thread. In a forked child they fail, and the child must connect anew.
 // A call that takes many inputs returns one result for each, in order.
@@ -290,9 +293,10 @@ class Client {
  public:
   struct State;
   // Connects to the node on this machine, by the path of its --socket. A silent node gives
-  // kNodeUnreachable within its --timeout, but not before 10 s.
-  [[nodiscard]] static Result<Client> connect(const std::string& socket_path,
-                                              const Wait& wait = {});
+  // kNodeUnreachable within its --timeout, but not before 10 s. Without `reconnects`, the client
+  // ends with that node's process.
+  [[nodiscard]] static Result<Client> connect(const std::string& socket_path, const Wait& wait = {},
+                                              bool reconnects = true);
   Client(Client&&) noexcept;
   Client& operator=(Client&&) noexcept;
   ~Client();
@@ -303,14 +307,15 @@ class Client {
   // Lets go of the connection, but keeps its objects. It is closed once it owns nothing, and all
   // its views and other handles have gone.
   void release() &&;
-  // Whether it is closed, its node has gone or this is a forked child. A silent node has not gone.
+  // Whether it is closed, this is a forked child, or its node has gone and no call has connected
+  // since. A silent node has not gone.
   bool has_ended() const;
 
   // This node's name, as "HOST:PORT".
   const std::string& node() const;
   // The members of the cluster that are up, as this node sees them. With `all`, also those that are
   // down or draining. They are in order of address.
-  std::vector<std::string> nodes(bool all = false) const;
+  std::vector<std::string> nodes(bool all = false, const Wait& wait = {}) const;
   // Declares a member gone for good: what waits for it fails, and its workers' objects are freed.
   // Unless forced, it is refused if that node answers.
   [[nodiscard]] Result<> remove_node(std::string_view node, bool force = false,

@@ -54,9 +54,10 @@ nb::dict to_dict(const Owned& owned) {
 
 class Store {
  public:
-  Store(const std::string& socket_path, Timeout timeout)
-      : client_(std::make_unique<Client>(unwrap(blocking(
-            timeout, [&](const Wait& wait) { return Client::connect(socket_path, wait); })))) {}
+  Store(const std::string& socket_path, Timeout timeout, bool reconnect)
+      : client_(std::make_unique<Client>(unwrap(blocking(timeout, [&](const Wait& wait) {
+          return Client::connect(socket_path, wait, reconnect);
+        })))) {}
 
   // The objects must outlive the last Python reference to their owner.
   ~Store() { std::move(*client_).release(); }
@@ -72,7 +73,14 @@ class Store {
   bool is_closed() const { return closed_; }
   Client& client() const { return *client_; }
   const std::string& node() const { return client_->node(); }
-  std::vector<std::string> nodes(bool all) const { return client_->nodes(all); }
+  std::vector<std::string> nodes(bool all) const {
+    return unwrap(blocking(
+        {},
+        [&](const Wait& wait) {
+          return Result<std::vector<std::string>>(client_->nodes(all, wait));
+        },
+        true));
+  }
 
   Ref put(nb::handle object, Timeout timeout, std::int64_t copies, bool detached, nb::handle job,
           nb::handle key) {
@@ -431,8 +439,11 @@ void bind_store(nb::module_& module) {
       "process exits, but not when the Store is garbage collected. A collected Store is closed "
       "once\n"
       "it has no objects, views or other handles left. A forked child connects anew.\n"
+      "\nIts objects also end with its node. Once that is back, the next call connects again.\n"
       "\nA `timeout` is in seconds and raises Timeout. Failures end a call even without one.");
-  store.def(nb::init<const std::string&, Timeout>(), "socket_path"_a, timeout_argument())
+  store
+      .def(nb::init<const std::string&, Timeout, bool>(), "socket_path"_a, timeout_argument(),
+           nb::kw_only(), "reconnect"_a = true)
       .def_prop_ro("node", &Store::node, "'HOST:PORT', the name that others use for this node.")
       .def("nodes", &Store::nodes, nb::kw_only(), "all"_a = false,
            "The members that are up. With `all`, also those that are down or draining.")

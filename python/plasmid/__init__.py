@@ -87,14 +87,20 @@ __all__ = [
 _LOADED_LATE = {"LocalCluster": "cluster", "Driver": "driver", "Handle": "driver", "task": "tasks"}
 
 
-def connect(socket_path: str | os.PathLike | None = None, timeout: float | None = None) -> Store:
+def connect(
+    socket_path: str | os.PathLike | None = None,
+    timeout: float | None = None,
+    *,
+    reconnect: bool = True,
+) -> Store:
     """Connects to a node on this machine, by the path of its --socket.
 
     The default is $PLASMID_SOCKET, or else the first node of the cluster of `plasmid up`.
     A silent node gives NodeUnreachable within its --timeout. One that may be busy gets 10 s.
+    After the node's restart the next call connects again, unless `reconnect` is false.
     """
     path = layout.default_socket() if socket_path is None else os.fsdecode(socket_path)
-    return Store(path, timeout)
+    return Store(path, timeout, reconnect=reconnect)
 
 
 if not TYPE_CHECKING:  # Or a checker would accept any name.

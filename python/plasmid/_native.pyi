@@ -351,6 +351,8 @@ class Store:
     process exits, but not when the Store is garbage collected. A collected Store is closed once
     it has no objects, views or other handles left. A forked child connects anew.
 
+    Its objects also end with its node. Once that is back, the next call connects again.
+
     A `timeout` is in seconds and raises Timeout. Failures end a call even without one.
     """
 

@@ -36,13 +36,16 @@ Range = tuple[Ref, int, int | None]
 
 
 async def connect(
-    socket_path: str | os.PathLike[str] | None = None, timeout: float | None = None
+    socket_path: str | os.PathLike[str] | None = None,
+    timeout: float | None = None,
+    *,
+    reconnect: bool = True,
 ) -> "AsyncStore":
     """As plasmid.connect."""
     made: Future[Store] = Future()
 
     def run() -> Store:
-        made.set_result(plasmid.connect(socket_path, timeout))
+        made.set_result(plasmid.connect(socket_path, timeout, reconnect=reconnect))
         return made.result()
 
     try:
@@ -112,9 +115,11 @@ class AsyncStore(AsyncShuffles):
     ) -> list[memoryview]:
         """Gets all the objects at once, and returns their views in order."""
         refs = list(refs)
-        pending = [self.store._start_get(refs, verify)]
+        pending = []
         try:
             async with time_limit(timeout, self.store):
+                await self._reconnect()
+                pending.append(self.store._start_get(refs, verify))
                 return await self._listen().until(lambda: pending[0].wait(0), None, pending)
         except NodeUnreachable as error:
             if error.results is None:
@@ -321,6 +326,7 @@ class AsyncStore(AsyncShuffles):
     async def free(self, refs: Ref | Iterable[Ref], timeout: float | None = None) -> None:
         """Ends one object or many, whoever owns them."""
         async with time_limit(timeout, self.store):
+            await self._reconnect()
             pending = [self.store._start_free(refs)]
             try:
                 await self._listen().until(lambda: pending[0].wait(0), None, pending)
@@ -387,6 +393,11 @@ class AsyncStore(AsyncShuffles):
         if not listener or listener.loop is not asyncio.get_running_loop():
             listener = self._listener = Listener(self.store)
         return listener
+
+    async def _reconnect(self) -> None:
+        """Or a call that begins on the loop's thread would wait there for a node that starts."""
+        if self.store._has_ended():
+            await self.stats()
 
     async def _ask(
         self, timeout: float | None, start: Callable[..., int], /, *arguments: Any, **options: Any

@@ -15,6 +15,8 @@ from plasmid.errors import Error
 from plasmid.nesting import find_in
 from plasmid.store import Store
 
+_RETRY_SECONDS = 1
+
 # By process, since a forked child can use neither its parent's drivers nor their lock.
 _shared: dict[int, tuple[threading.RLock, weakref.WeakSet["Claims"]]] = {}
 
@@ -37,6 +39,7 @@ class Claims:
         self._store = store
         self._counts: Counter[Ref] = Counter()
         self._kept: set[Ref] = set()
+        self._unfreed: list[Ref] = []  # While the node is away.
         process = _native.this_process()
         self._lock, self._all = _shared.setdefault(process, (threading.RLock(), weakref.WeakSet()))
         with self._lock:
@@ -81,8 +84,11 @@ class Claims:
 
     def _free_some(self, unfinished: set[Claim]) -> bool:
         """False if the driver has gone."""
-        claims = [self.dropped.get() for _ in range(max(1, self.dropped.qsize()))]
-        refs: list[Ref] = []
+        claims: list[Claim | None] = []
+        with contextlib.suppress(queue.Empty):
+            claims.append(self.dropped.get(timeout=_RETRY_SECONDS if self._unfreed else None))
+        claims += [self.dropped.get() for _ in range(self.dropped.qsize())]
+        refs, self._unfreed = self._unfreed, []
         for claim in filter(None, claims):
             if claim.outcome.done():
                 unfinished.discard(claim)
@@ -90,8 +96,10 @@ class Claims:
             else:
                 unfinished.add(claim)
                 self._drop_when_done(claim)
-        with contextlib.suppress(Error):  # The job's end frees what this could not.
+        try:
             self._store.free(refs)
+        except Error:  # Unless the node restarts, the job's end frees what this could not.
+            self._unfreed = refs if self._store._has_ended() else []
         return None not in claims
 
     def _drop_when_done(self, claim: Claim) -> None:

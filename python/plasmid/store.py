@@ -17,12 +17,14 @@ class Store(_native.Store):
     __doc__ = _native.Store.__doc__
     __module__ = "plasmid"
 
-    def __init__(self, socket_path: str, timeout: float | None = None) -> None:
+    def __init__(
+        self, socket_path: str, timeout: float | None = None, *, reconnect: bool = True
+    ) -> None:
         try:
             str(socket_path).encode()
         except UnicodeEncodeError:
             raise InvalidArgument(f"the socket's path is not UTF-8: {socket_path!r}") from None
-        super().__init__(socket_path, timeout)
+        super().__init__(socket_path, timeout, reconnect=reconnect)
         self._opened = os.getpid(), os.path.abspath(socket_path)
 
     def _end_job_anew(self, job: Job) -> None:

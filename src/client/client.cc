@@ -27,21 +27,16 @@ Result<wire::Presence> presence_of(Session& session, const Ref& ref, const Wait&
   return call.wait_for<wire::Presence>(deadline);
 }
 
-Result<> throttle(Client::State& client, const Address& to, Deadline& deadline) {
-  Call call(*client.session);
-  call.send(wire::Throttle{0, to});
-  if (auto done = call.wait_for<wire::Done>(deadline, 0); !done) return fail(done.error());
-  client.unthrottled = 0;
-  return {};
-}
-
 // Returns once the push is sure to outlast this process.
-Result<> hand_over(Client::State& client, Call& push, std::span<const Ref> refs, const Address& to,
-                   Deadline& deadline) {
-  Session& session = *client.session;
+Result<> hand_over(Client::State& client, Session& session, Call& push, std::span<const Ref> refs,
+                   const Address& to, Deadline& deadline) {
   for (bool must_wait = client.unthrottled >= wire::kMostBacklog / 16;; must_wait = true) {
-    if (auto allowed = must_wait ? throttle(client, to, deadline) : Result<>(); !allowed)
-      return allowed;
+    if (must_wait) {
+      Call throttle(session);
+      throttle.send(wire::Throttle{0, to});
+      if (auto done = throttle.wait_for<wire::Done>(deadline, 0); !done) return fail(done.error());
+      client.unthrottled = 0;
+    }
     client.unthrottled += wire::backlog_of(refs.size_bytes());
     push.send(wire::Push{0, to}, refs);
     if (!session.has_unsent() && !session.must_confirm_pushes()) return {};
@@ -138,65 +133,75 @@ Client& Client::operator=(Client&& other) noexcept {
 
 Client::~Client() { close(); }
 
-Result<Client> Client::connect(const std::string& socket_path, const Wait& wait) {
+Result<Client> Client::connect(const std::string& socket_path, const Wait& wait, bool reconnects) {
   Deadline deadline(wait);
   auto session = Session::open(socket_path, deadline);
   if (!session) return fail(session.error());
-  return Client(std::make_unique<State>(std::move(*session)));
+  return Client(std::make_unique<State>(std::move(*session), socket_path, reconnects));
 }
 
-bool Client::has_ended() const { return state_->session->has_ended(); }
+bool Client::has_ended() const { return state_->latest()->has_ended(); }
 
 void Client::close() {
-  if (state_) state_->session->close();
+  if (state_) state_->close();
 }
 
 void Client::release() && {
-  if (const std::unique_ptr<State> state = std::move(state_)) state->session->outlive_handles();
+  if (const std::unique_ptr<State> state = std::move(state_)) state->latest()->outlive_handles();
 }
 
-const std::string& Client::node() const { return state_->session->node(); }
+const std::string& Client::node() const { return state_->node(); }
 
-std::vector<std::string> Client::nodes(bool all) const {
-  const std::shared_ptr<const PeerList> members = state_->session->peers();
+std::vector<std::string> Client::nodes(bool all, const Wait& wait) const {
+  const std::shared_ptr<const PeerList> members = state_->session(wait)->peers();
   return all ? members->present : members->up;
 }
 
 Result<> Client::remove_node(std::string_view node, bool force, const Wait& wait) {
+  const auto session = state_->session(wait);
   const Result<Address> address = address_of(node, wait);
   if (!address) return fail(address.error());
   Deadline deadline(wait);
-  Call call(*state_->session);
+  Call call(*session);
   call.send(wire::Remove{.node = *address, .is_forced = force});
   return call.wait_for<wire::Done>(deadline, 0).map([](auto /*none*/) {});
 }
 
 Result<> Client::stop_node(bool all, const Wait& wait) {
+  const auto session = state_->session(wait);
   Deadline deadline(wait);
-  Call call(*state_->session);
+  Call call(*session);
   call.send(wire::Stop{.is_for_all = all});
   return call.wait_for<wire::Done>(deadline, 0).map([](auto /*none*/) {});
 }
 
 Result<Address> Client::address_of(std::string_view name, const Wait& wait) const {
-  if (state_->session->is_inherited()) return fail(state_->session->check_usable().error());
+  const auto session = state_->session(wait);
+  if (session->is_inherited()) return fail(session->check_usable().error());
+  if (name == session->node()) return session->address();
   Deadline deadline(wait);
-  return state_->names.address_of(name, *state_->session->peers(), deadline);
+  return state_->names.address_of(name, *session->peers(), deadline);
 }
 
 std::string Client::name_of(const Address& address, const Wait& /*wait*/) const {
-  if (state_->session->is_inherited()) return address.to_string();
-  return state_->names.name_of(address, *state_->session->peers());
+  const auto session = state_->latest();
+  if (session->is_inherited()) return address.to_string();
+  if (address == session->address()) return session->node();
+  const std::shared_ptr<const PeerList> peers = session->peers();
+  const auto member = peers->first_names.find(address);
+  return member != peers->first_names.end() ? member->second : address.to_string();
 }
 
 Result<bool> Client::contains(const Ref& ref, const Wait& wait) {
-  return presence_of(*state_->session, ref, wait).map([](auto here) {
+  return presence_of(*state_->session(wait), ref, wait).map([](auto here) {
     return here.is_visible != 0;
   });
 }
 
 Result<std::uint64_t> Client::arrived_bytes(const Ref& ref, const Wait& wait) {
-  return presence_of(*state_->session, ref, wait).map([](auto here) { return here.arrived_bytes; });
+  return presence_of(*state_->session(wait), ref, wait).map([](auto here) {
+    return here.arrived_bytes;
+  });
 }
 
 struct PendingFree::State {
@@ -223,7 +228,8 @@ Result<> PendingFree::wait(const Wait& wait) {
 }
 
 PendingFree Client::start_free(std::span<const Ref> refs) {
-  auto pending = std::make_unique<PendingFree::State>(state_->session);
+  const auto session = state_->session();
+  auto pending = std::make_unique<PendingFree::State>(session);
   std::vector<std::pair<const Ref*, Frees::Batch>> batches;
   Map<OwnerId, std::size_t> open_batch;
   for (const Ref& ref : refs) {
@@ -236,7 +242,7 @@ PendingFree Client::start_free(std::span<const Ref> refs) {
   }
   std::vector<Frees::Batch> to_ask;
   for (auto& [first, batch] : batches) {
-    if (state_->session->free_if_only_here(batch.owner.owner, batch.numbers)) continue;
+    if (session->free_if_only_here(batch.owner.owner, batch.numbers)) continue;
     pending->firsts.push_back(*first);
     to_ask.push_back(std::move(batch));
   }
@@ -256,8 +262,9 @@ Result<> Client::free(std::span<const Ref> refs, const Wait& wait) {
 }
 
 Result<std::string> Client::overview(std::string_view node, const Wait& wait) {
+  const auto session = state_->session(wait);
   Deadline deadline(wait);
-  Call call(*state_->session);
+  Call call(*session);
   call.send(wire::AskOverview{}, node);
   return call.wait_for<wire::Overview>(deadline, std::nullopt).map([](auto text) {
     return std::string(text.begin(), text.end());
@@ -265,8 +272,9 @@ Result<std::string> Client::overview(std::string_view node, const Wait& wait) {
 }
 
 Result<std::map<std::string, std::uint64_t>> Client::stats(const Wait& wait) {
+  const auto session = state_->session(wait);
   Deadline deadline(wait);
-  Call call(*state_->session);
+  Call call(*session);
   call.send(wire::AskStats{});
   return call.wait_for<wire::Stats>(deadline, std::nullopt).map([](auto items) {
     std::map<std::string, std::uint64_t> named;
@@ -310,15 +318,16 @@ Result<> Push::wait(const Wait& wait) const {
 void Push::cancel() const { state_->call.cancel(); }
 
 Result<Push> Client::push(std::span<const Ref> refs, const Address& node, const Wait& wait) {
+  const auto session = state_->session(wait);
   if (auto allowed = check_count(refs.size()); !allowed) return fail(allowed.error());
-  if (auto usable = state_->session->check_usable(); !usable) return fail(usable.error());
-  auto push = std::make_shared<Push::State>(state_->session);
+  if (auto usable = session->check_usable(); !usable) return fail(usable.error());
+  auto push = std::make_shared<Push::State>(session);
   push->to = node;
   push->objects.reserve(refs.size());
   for (const Ref& ref : refs) push->objects.push_back(ref.id);
   if (refs.empty()) return Push(std::move(push));
   Deadline deadline(wait);
-  if (auto taken = hand_over(*state_, push->call, refs, node, deadline); !taken)
+  if (auto taken = hand_over(*state_, *session, push->call, refs, node, deadline); !taken)
     return fail(taken.error());
   push->call.detach();
   return Push(std::move(push));
@@ -326,26 +335,26 @@ Result<Push> Client::push(std::span<const Ref> refs, const Address& node, const 
 
 Result<std::vector<Owned>> Client::owned_here(const Wait& wait) {
   Deadline deadline(wait);
-  return survey(*state_->session, deadline);
+  return survey(*state_->session(wait), deadline);
 }
 
 Result<> Client::drain(const DrainOptions& options) {
-  Session& session = *state_->session;
+  const auto session = state_->session(options.wait);
   Deadline deadline(options.wait);
   const Result<wire::Undrained> started = options.force
-                                              ? send_drain(session, wire::Drain::kStart, deadline)
-                                              : start_unless_objects_would_die(session, deadline);
+                                              ? send_drain(*session, wire::Drain::kStart, deadline)
+                                              : start_unless_objects_would_die(*session, deadline);
   if (!started) return fail(started.error());
   std::uint64_t gains = started->gains;
   for (Time last_gain = os::now();;) {
-    const Result<wire::Undrained> remaining = send_drain(session, wire::Drain::kPoll, deadline);
+    const Result<wire::Undrained> remaining = send_drain(*session, wire::Drain::kPoll, deadline);
     if (!remaining) return fail(remaining.error());
     if (remaining->stops != started->stops) {
       return fail(ErrorCode::kCancelled,
-                  fmt::format("the drain of {} was cancelled", session.node()));
+                  fmt::format("the drain of {} was cancelled", session->node()));
     }
     if (remaining->objects == 0) {
-      const Result<wire::Undrained> end = send_drain(session, wire::Drain::kFinish, deadline);
+      const Result<wire::Undrained> end = send_drain(*session, wire::Drain::kFinish, deadline);
       if (!end) return fail(end.error());
       if (end->objects == 0 && end->stops == started->stops) return {};
     }
@@ -354,19 +363,20 @@ Result<> Client::drain(const DrainOptions& options) {
       return fail(ErrorCode::kTimeout,
                   fmt::format("{} objects or datasets have not left {}: their owner is silent, or "
                               "too few other members are up and have room",
-                              remaining->objects, session.node()));
+                              remaining->objects, session->node()));
     }
-    if (auto paused = pause(session, deadline); !paused) return paused;
+    if (auto paused = pause(*session, deadline); !paused) return paused;
   }
 }
 
 Result<> Client::resume(const Wait& wait) {
+  const auto session = state_->session(wait);
   Deadline deadline(wait);
-  const Result<wire::Undrained> left = send_drain(*state_->session, wire::Drain::kStop, deadline);
+  const Result<wire::Undrained> left = send_drain(*session, wire::Drain::kStop, deadline);
   if (!left) return fail(left.error());
   if (left->objects == 0) return {};
   return fail(ErrorCode::kNodeUnreachable,
-              fmt::format("{} is stopping after SIGTERM; start it again", state_->session->node()));
+              fmt::format("{} is stopping after SIGTERM; start it again", session->node()));
 }
 
 Scope::~Scope() { std::ignore = close(); }

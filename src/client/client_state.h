@@ -3,6 +3,8 @@
 
 #include <atomic>
 #include <memory>
+#include <mutex>
+#include <set>
 #include <string>
 
 #include "client/names.h"
@@ -11,14 +13,33 @@
 
 namespace plasmid {
 
+// A session ends with its node, and the client's next call opens another. A call takes the session
+// once, so no request is ever repeated on a later one.
 struct Client::State {
-  explicit State(std::shared_ptr<Session> opened) : session(std::move(opened)) {}
+  State(std::shared_ptr<Session> first, const std::string& socket_path, bool reconnects);
 
-  std::shared_ptr<Session> session;
+  // While the node is away this is the session that has ended, whose calls fail and say why.
+  std::shared_ptr<Session> session(const Wait& wait = {});
+  // The same, without a try to connect.
+  std::shared_ptr<Session> latest() const;
+  const std::string& node() const { return *node_; }
+  void close();
 
   std::atomic<std::uint64_t> unthrottled = 0;  // The backlog of the pushes since the last Throttle.
 
-  Names names{session->node(), session->address()};
+  Names names;
+
+ private:
+  std::shared_ptr<Session> reconnect(const std::shared_ptr<Session>& ended, Wait wait);
+
+  const pid_t process_ = os::this_process();
+  const std::string socket_path_;
+  std::atomic<bool> reconnects_;
+  std::atomic<Time> look_at_{};  // For the node's end.
+  mutable std::mutex mutex_;     // Never held while anything is waited for.
+  std::shared_ptr<Session> session_;
+  std::set<std::string> node_names_;  // A caller may still have a reference to an earlier one.
+  std::atomic<const std::string*> node_;
 };
 
 // The error of a whole request, for one of its objects.

@@ -57,8 +57,17 @@ void Session::set_own_job(JobId job, bool lives) {
 
 std::string id_text(JobId job) { return fmt::format("{:016x}", static_cast<std::uint64_t>(job)); }
 
+void Session::resume_jobs_of(Session& earlier) {
+  const std::scoped_lock locks(mutex_, earlier.mutex_);
+  const std::vector jobs(earlier.own_jobs_.begin(), earlier.own_jobs_.end());
+  own_jobs_.insert(jobs.begin(), jobs.end());
+  for_each_part(jobs, wire::kMostItems,
+                [this](auto part) { wire::append(outbox(), wire::ResumeJobs{}, part); });
+  send();
+}
+
 Result<Job> Client::job(std::string_view label, const JobOptions& options) {
-  return make_job(*state_->session, label, options, false);
+  return make_job(*state_->session(options.wait), label, options, false);
 }
 
 Result<Job> make_job(Session& session, std::string_view label, const JobOptions& options,
@@ -94,27 +103,29 @@ Result<Job> make_job(Session& session, std::string_view label, const JobOptions&
 }
 
 Result<> Client::end_job(const Job& job, const Wait& wait) {
+  const auto session = state_->session(wait);
   if (job.id == kStandingJob) {
     return fail(ErrorCode::kInvalidArgument,
                 "the job of detached objects never ends; free what refs() lists of it");
   }
   Deadline deadline(wait);
-  Call call(*state_->session);
+  Call call(*session);
   call.detach();
   call.send(wire::EndJob{0, job.id});
-  state_->session->set_own_job(job.id, false);
+  session->set_own_job(job.id, false);
   return call.wait_for<wire::Done>(deadline, 0).map([](auto /*none*/) {});
 }
 
 Result<std::vector<Job>> Client::jobs(const Wait& wait) {
+  const auto session = state_->session(wait);
   Deadline deadline(wait);
-  Call call(*state_->session);
+  Call call(*session);
   call.send(wire::ListJobs{});
   const auto list = call.wait_for_whole<wire::JobList>(deadline);
   if (!list) return fail(list.error());
   std::vector<Job> jobs(list->items.size());
   std::ranges::transform(list->items, jobs.begin(),
-                         [&](const auto& total) { return to_job(*state_->session, total); });
+                         [&](const auto& total) { return to_job(*session, total); });
   std::ranges::sort(jobs, {}, [](const Job& job) { return std::tie(job.label, job.id); });
   return jobs;
 }
@@ -138,7 +149,7 @@ Result<Job> Client::find_job(std::string_view name, const Wait& wait) {
 
 Result<std::vector<Ref>> Client::refs(const Job& job, const Wait& wait) {
   Deadline deadline(wait);
-  Result<JobListing> listing = list_job(*state_->session, job.id, deadline);
+  Result<JobListing> listing = list_job(*state_->session(wait), job.id, deadline);
   if (!listing) return fail(listing.error());
   if (listing->is_whole()) return std::move(listing->refs);
   return fail(listing->error({.refs = std::move(listing->refs)}));

@@ -288,16 +288,17 @@ void attach_keys(const std::shared_ptr<Session>& session, const PutOptions& opti
 
 Result<std::vector<Keyed>> Client::write_keys(const Job& job, std::span<const KeyWrite> writes,
                                               const Wait& wait) {
+  const auto session = state_->session(wait);
   for (const KeyWrite& write : writes) {
     if (const Result<> valid = check_key(write.key); !valid) return fail(valid.error());
-    if (!write.ref.is_of_job() || write.ref.owner_node != state_->session->address()) {
+    if (!write.ref.is_of_job() || write.ref.owner_node != session->address()) {
       return fail(ErrorCode::kInvalidArgument,
                   "write_keys takes objects that were put into the job from this node");
     }
   }
   Deadline deadline(wait);
   std::vector<Keyed> named;
-  for (Result<Keyed>& each : KeyWriter(state_->session, job.id, writes, false, deadline).run()) {
+  for (Result<Keyed>& each : KeyWriter(session, job.id, writes, false, deadline).run()) {
     if (!each) return fail(each.error());
     named.push_back({writes[named.size()].key, each->ref, each->tag});
   }
@@ -308,8 +309,9 @@ Result<std::optional<Keyed>> Client::find_key(const Job& job, std::string_view k
                                               const Wait& wait) {
   Deadline deadline(wait);
   return check_key(key)
-      .and_then(
-          [&] { return ask_about_keys(*state_->session, {0, job.id, What::kFind}, key, deadline); })
+      .and_then([&] {
+        return ask_about_keys(*state_->session(wait), {0, job.id, What::kFind}, key, deadline);
+      })
       .map([](KeysFound found) {
         return found.keys.empty() ? std::nullopt : std::optional(std::move(found.keys.front()));
       });
@@ -317,7 +319,7 @@ Result<std::optional<Keyed>> Client::find_key(const Job& job, std::string_view k
 
 Result<Ref> Client::lookup(const Job& job, std::string_view key, const Wait& wait) {
   if (const Result<> valid = check_key(key); !valid) return fail(valid.error());
-  const auto found = await_keys(*state_->session, {0, job.id, What::kAwait}, key, wait);
+  const auto found = await_keys(*state_->session(wait), {0, job.id, What::kAwait}, key, wait);
   if (found && !found->keys.empty()) return found->keys.front().ref;
   if (!found && found.error().code != ErrorCode::kTimeout) return fail(found.error());
   return fail(
@@ -328,17 +330,17 @@ Result<Ref> Client::lookup(const Job& job, std::string_view key, const Wait& wai
 Result<> Client::wait_for_keys(const Job& job, std::string_view prefix, std::uint64_t count,
                                const Wait& wait) {
   if (Result<> valid = check_key_length(prefix, "prefix"); !valid || count == 0) return valid;
-  return await_keys(*state_->session, {0, job.id, What::kAwaitCount, count}, prefix, wait)
+  return await_keys(*state_->session(wait), {0, job.id, What::kAwaitCount, count}, prefix, wait)
       .map([](const KeysFound& /*none*/) {});
 }
 
 Result<std::vector<Keyed>> Client::keys(const Job& job, std::string_view prefix, const Wait& wait) {
+  const auto session = state_->session(wait);
   if (const Result<> valid = check_key_length(prefix, "prefix"); !valid) return fail(valid.error());
   Deadline deadline(wait);
   std::vector<Keyed> all;
   for (std::string from(prefix);;) {
-    auto page =
-        ask_about_keys(*state_->session, {0, job.id, What::kList, prefix.size()}, from, deadline);
+    auto page = ask_about_keys(*session, {0, job.id, What::kList, prefix.size()}, from, deadline);
     if (!page) return fail(page.error());
     std::ranges::move(page->keys, std::back_inserter(all));
     if (!page->has_more) return all;

@@ -43,7 +43,6 @@ Lookup start_lookup(std::string_view name) {
 
 Result<Address> Names::address_of(std::string_view name, const PeerList& peers,
                                   Deadline& deadline) {
-  if (name == own_name_) return own_address_;
   const auto listed = peers.addresses.find(name);
   return listed != peers.addresses.end() ? listed->second : look_up(name, deadline);
 }
@@ -74,12 +73,6 @@ Result<Address> Names::look_up(std::string_view name, Deadline& deadline) {
   lookups_.erase(std::string(name));
   if (!lookup.get()) return lookup.get();
   return addresses_.emplace(name, *lookup.get()).first->second;
-}
-
-std::string Names::name_of(const Address& address, const PeerList& peers) const {
-  if (address == own_address_) return own_name_;
-  const auto member = peers.first_names.find(address);
-  return member != peers.first_names.end() ? member->second : address.to_string();
 }
 
 }  // namespace plasmid

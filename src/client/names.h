@@ -16,19 +16,12 @@ namespace plasmid {
 // Safe across threads.
 class Names {
  public:
-  Names(std::string own_name, const Address& own_address)
-      : own_name_(std::move(own_name)), own_address_(own_address) {}
-
   // Any other name is looked up again after a moment, since machines can swap addresses.
   Result<Address> address_of(std::string_view name, const PeerList& peers, Deadline& deadline);
-  // The member's own name, or else the address in digits.
-  std::string name_of(const Address& address, const PeerList& peers) const;
 
  private:
   Result<Address> look_up(std::string_view name, Deadline& deadline);
 
-  const std::string own_name_;
-  const Address own_address_;
   std::mutex mutex_;
   std::map<std::string, Address, std::less<>> addresses_;
   std::map<std::string, std::shared_future<Result<Address>>, std::less<>> lookups_;

@@ -149,7 +149,11 @@ Result<Greeting> greet_node(const std::string& socket_path, Deadline& deadline) 
   const std::array files{&greeting.store_lock, &greeting.store_file, &greeting.file_desk, &page};
   for (std::size_t filled = 0; filled < first.size();) {
     pollfd readable{.fd = greeting.socket.get(), .events = POLLIN};
-    poll(&readable, 1, os::milliseconds_until(std::min(patience.wake_at(), deadline.wake_at())));
+    if (os::this_fiber() == nullptr) {
+      poll(&readable, 1, os::milliseconds_until(std::min(patience.wake_at(), deadline.wake_at())));
+    } else if (!os::is_readable(readable.fd)) {
+      os::sleep_until(os::now() + std::chrono::milliseconds(2));
+    }
     os::Fd& next = *files.at(std::min(filled, files.size() - 1));
     const ssize_t count =
         os::receive_with_fd(readable.fd, MutableBytes(first).subspan(filled), next);

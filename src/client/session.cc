@@ -205,6 +205,18 @@ Error Session::closed_error() const {
   return {ErrorCode::kNodeUnreachable, fmt::format("this connection to {} is closed", node())};
 }
 
+Error Session::gone_error() const {
+  return {ErrorCode::kNodeUnreachable,
+          fmt::format("the node {} has gone, and the objects that this connection owned with it",
+                      node())};
+}
+
+void Session::note_absence(const Error& why) {
+  const std::lock_guard lock(mutex_);
+  if (ended_ && !is_closing_)
+    ended_->message = gone_error().message + "; it is not back yet: " + why.message;
+}
+
 // The puts cannot do this themselves: one may be paused, or may have called close() from a signal.
 void Session::free_unclaimed() {
   if (ended_ || unclaimed_.empty()) return;
@@ -356,10 +368,7 @@ void Session::serve() {
     if (connected_) hang_up_if_unused();
   }
   const bool node_is_ending = !std::exchange(hung_up_, true);
-  end({ErrorCode::kNodeUnreachable,
-       fmt::format("the node {} has gone, and the objects that this connection owned with it; "
-                   "connect again once it is back",
-                   node())});
+  end(gone_error());
   changed_.wait(lock, [this] { return reader_ == nullptr; });
   socket_ = {};
   lock.unlock();

@@ -70,6 +70,8 @@ class Session final : private os::ForkObserver {
 
   Result<> check_usable();
   bool has_ended();
+  // Adds to the error of a session whose node has gone why no other could be opened.
+  void note_absence(const Error& why);
   bool has_unsent();
   bool is_given_up_by(const Deadline& deadline) const;
   Error silence_error() const;
@@ -83,6 +85,8 @@ class Session final : private os::ForkObserver {
 
   // A job that would end with this session keeps it open, as an object does.
   void set_own_job(JobId job, bool lives);
+  // The jobs that would have ended with `earlier`, whose node has restarted, now end with this one.
+  void resume_jobs_of(Session& earlier);
 
   // For Unclaimed, whose address names the put. Taking fails once close() has taken them.
   void add_unclaimed(const void* put, std::span<const Ref> refs);
@@ -125,6 +129,7 @@ class Session final : private os::ForkObserver {
   void drop_later(std::function<void()> listener);
   void end(const Error& error);
   Error closed_error() const;
+  Error gone_error() const;
   void free_unclaimed();
   void finish_detached_frees(std::unique_lock<std::mutex>& lock);
   void hang_up_if_unused();

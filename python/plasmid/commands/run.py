@@ -409,7 +409,7 @@ def _save_outputs(args: argparse.Namespace, staged: dict[str, str]) -> int:
                 finally:  # The one KeyboardInterrupt may come even here, but no later.
                     signal.pthread_sigmask(signal.SIG_BLOCK, signal.valid_signals())
             except BaseException:
-                _free_all(store, saved, args)
+                _free_all(store, saved)
                 raise
     except (plasmid.Error, OSError) as error:
         return complain(describe(error))
@@ -434,7 +434,7 @@ def _write_names(args: argparse.Namespace, saved: list[str]) -> None:
         write_and_block_signals(file, lines.encode())  # Names that were given must stay good.
 
 
-def _free_all(store: plasmid.Store, names: list[str], args: argparse.Namespace) -> None:
+def _free_all(store: plasmid.Store, names: list[str]) -> None:
     """This node may be about to restart. Further copies outlast it, and so do drained ones."""
     give_up = time.monotonic() + RESTART_SECONDS
     try:
@@ -442,9 +442,9 @@ def _free_all(store: plasmid.Store, names: list[str], args: argparse.Namespace) 
             try:
                 _free_together(store, names)
             except plasmid.NodeUnreachable:
-                if time.monotonic() >= give_up or _is_connected(store):
+                if time.monotonic() >= give_up or (not store._has_ended() and _is_connected(store)):
                     raise
-                store = _connect_again(args.socket, give_up)
+                time.sleep(0.1)
     except plasmid.Error as error:
         for name in names:
             complain(f"{name} may still be saved: {error}")
@@ -466,11 +466,3 @@ def _is_connected(store: plasmid.Store) -> bool:
     except plasmid.NodeUnreachable:
         return False
     return True
-
-
-def _connect_again(socket: str | None, give_up: float) -> plasmid.Store:
-    while time.monotonic() < give_up:
-        with contextlib.suppress(plasmid.NodeUnreachable):
-            return plasmid.connect(socket)
-        time.sleep(0.1)
-    return plasmid.connect(socket)

@@ -29,7 +29,7 @@ def stop(argv: list[str]) -> int:
     )
     args = parser.parse_args(argv)
     socket = args.socket or layout.default_socket()
-    with plasmid.connect(socket) as store:
+    with plasmid.connect(socket, reconnect=False) as store:
         name, made = store.node, _identity_of(socket)
         if not args.all and (copies := _stranded_copies(store)):
             return _explain(f"{name} keeps running", copies)

@@ -133,6 +133,8 @@ def _totals(stats: dict) -> list[Line]:
         texts.insert(
             1, f"Files   {stats['datasets']:,} copies of datasets, {size['dataset_bytes']}"
         )
+    if (oldest := stats.get("oldest_protocol")) != stats.get("newest_protocol"):
+        texts.insert(0, f"Upgrade some process still has protocol {oldest}")
     away = f"{stats.get('catalog_away', 0):,} nodes cannot use it; their logs say why"
     catalog: list[Line] = [[("Catalog ", ""), (away, "down")]] if stats.get("catalog_away") else []
     return catalog + _lacks(stats) + [[(text, "")] for text in texts]

@@ -66,7 +66,8 @@ class Connection:
 
     def __init__(self, socket: str | os.PathLike[str] | None) -> None:
         self._socket = socket
-        self._store = plasmid.connect(socket, _CONNECT_SECONDS)
+        # A node may come back without encryption, so no call may reach it before _reconnect has.
+        self._store = plasmid.connect(socket, _CONNECT_SECONDS, reconnect=False)
         self._encrypts = bool(self._store.stats(_CONNECT_SECONDS)["encrypts"])
         self._must_encrypt = False
         self._backoff_until = 0.0
@@ -262,7 +263,7 @@ class Connection:
         while not self._closed.wait(_WATCH_SECONDS):
             self._store.close()
             with contextlib.suppress(plasmid.Error):
-                self._store = plasmid.connect(self._socket, _PATIENCE_SECONDS)
+                self._store = plasmid.connect(self._socket, _PATIENCE_SECONDS, reconnect=False)
                 self._encrypts = bool(self._store.stats(_PATIENCE_SECONDS)["encrypts"])
                 self._backoff_until = 0
                 logger.warning("Node %s is back", self._store.node)

@@ -293,6 +293,7 @@ Result<SavedJob> read_manifest(Place& place, const std::string& url) {
 namespace plasmid {
 
 Result<Job> Client::load(const std::string& url, const Wait& wait, SavePart part) {
+  const auto session = state_->session(wait);
   Deadline deadline(wait);
   const auto place =
       archive::check_part(part).and_then([&] { return archive::Place::at(url, deadline); });
@@ -303,9 +304,9 @@ Result<Job> Client::load(const std::string& url, const Wait& wait, SavePart part
   JobOptions options{.wait = deadline.left(), .quota = saved->quota, .detached = is_shared};
   if (saved->copies != 0) options.copies = static_cast<std::uint32_t>(saved->copies);
   const std::string meanwhile = archive::label_while_loading(*saved, part);
-  Result<Job> made = make_job(*state_->session, meanwhile, options, is_shared);
+  Result<Job> made = make_job(*session, meanwhile, options, is_shared);
   if (!made) return made;
-  archive::Loader loader(*this, *state_->session, **place, deadline, *saved, *made, part);
+  archive::Loader loader(*this, *session, **place, deadline, *saved, *made, part);
   if (is_shared)
     return loader.load_part().and_then(
         [&] { return find_job(id_text(made->id), deadline.left()); });

@@ -325,11 +325,12 @@ Result<> Saver::commit(const Job& job) {
 namespace plasmid {
 
 Result<bool> Client::save(const Job& job, const std::string& url, const Wait& wait, SavePart part) {
+  const auto session = state_->session(wait);
   Deadline deadline(wait);
   return archive::check_part(part)
       .and_then([&] { return archive::Place::at(url, deadline); })
       .and_then([&](const auto& place) {
-        return archive::Saver(*this, *state_->session, *place, deadline, part).save(job);
+        return archive::Saver(*this, *session, *place, deadline, part).save(job);
       });
 }
 

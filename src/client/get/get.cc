@@ -87,7 +87,7 @@ Result<Ref> adopt_here(const std::shared_ptr<Session>& session, const Ref& ref,
 
 std::vector<Result<View>> Client::get_many(std::span<const Ref> refs, const GetOptions& options) {
   Deadline deadline(options.wait);
-  return to_views(gather(state_->session, refs, deadline, options.verify));
+  return to_views(gather(state_->session(options.wait), refs, deadline, options.verify));
 }
 
 struct PendingGet::State {
@@ -115,24 +115,25 @@ Result<PendingGet> Client::start_get(std::span<const Ref> refs, bool verify) {
   if (auto allowed = check_count(refs.size()); !allowed) return fail(allowed.error());
   auto gather = std::make_unique<PendingGet::State>();
   gather->refs.assign(refs.begin(), refs.end());
-  if (!refs.empty()) gather->getter.emplace(state_->session, gather->refs, verify);
+  if (!refs.empty()) gather->getter.emplace(state_->session(), gather->refs, verify);
   return PendingGet(std::move(gather));
 }
 
 Result<Ref> Client::adopt(const Ref& ref, const Wait& wait) {
+  const auto session = state_->session(wait);
   Deadline deadline(wait);
-  Unclaimed none(*state_->session);
-  return adopt_here(state_->session, ref, {}, none, deadline);
+  Unclaimed none(*session);
+  return adopt_here(session, ref, {}, none, deadline);
 }
 
 Result<Ref> Client::adopt_into(const Job& job, const Ref& ref, const Wait& wait) {
-  Session& session = *state_->session;
-  if (const auto valid = check_options(session, {.job = job}); !valid) return fail(valid.error());
+  const auto session = state_->session(wait);
+  if (const auto valid = check_options(*session, {.job = job}); !valid) return fail(valid.error());
   Deadline deadline(wait);
-  Unclaimed unclaimed(session);
+  Unclaimed unclaimed(*session);
   const Saving saving = Saving::of({.job = job});
-  Result<Ref> made = adopt_here(state_->session, ref, saving, unclaimed, deadline);
-  make_copies(session, std::span(&made, 1), saving, deadline);
+  Result<Ref> made = adopt_here(session, ref, saving, unclaimed, deadline);
+  make_copies(*session, std::span(&made, 1), saving, deadline);
   unclaimed.claim(std::span(&made, 1));
   return made;
 }
@@ -344,9 +345,10 @@ Result<std::optional<Stream::Item>> Stream::next(const Wait& wait) {
 }
 
 Result<Stream> Client::stream(std::span<const Ref> refs, bool verify) {
+  const auto session = state_->session();
   if (auto allowed = check_count(refs.size()); !allowed) return fail(allowed.error());
-  if (auto usable = state_->session->check_usable(); !usable) return fail(usable.error());
-  auto stream = std::make_unique<Stream::State>(state_->session, refs);
+  if (auto usable = session->check_usable(); !usable) return fail(usable.error());
+  auto stream = std::make_unique<Stream::State>(session, refs);
   stream->verify = verify;
   if (!refs.empty() && verify) stream->start_watch();
   if (!refs.empty()) stream->ask_for_part(refs.size());

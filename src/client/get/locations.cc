@@ -132,11 +132,12 @@ std::vector<HolderList> Locator::take(const Result<>& waited) {
 }  // namespace
 
 std::vector<HolderList> Client::locations_many(std::span<const Ref> refs, const Wait& wait) {
+  const auto session = state_->session(wait);
   if (const auto allowed = check_count(refs.size()); !allowed) {
     return std::vector(refs.size(), HolderList(fail(allowed.error())));
   }
   Deadline deadline(wait);
-  Locator locator(state_->session, refs);
+  Locator locator(session, refs);
   return locator.take(locator.wait(deadline));
 }
 
@@ -159,7 +160,7 @@ PendingLocations& PendingLocations::operator=(PendingLocations&&) noexcept = def
 PendingLocations::~PendingLocations() = default;
 
 PendingLocations Client::start_locations(const Ref& ref) {
-  return PendingLocations(std::make_unique<PendingLocations::State>(state_->session, ref));
+  return PendingLocations(std::make_unique<PendingLocations::State>(state_->session(), ref));
 }
 
 HolderList PendingLocations::wait(const Wait& wait) {

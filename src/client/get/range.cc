@@ -166,6 +166,7 @@ void fetch_ranges(const std::shared_ptr<Session>& session, std::deque<ObjectRang
 
 std::vector<Result<View>> Client::get_ranges(std::span<const RefRange> ranges,
                                              const GetOptions& options) {
+  const auto session = state_->session(options.wait);
   std::vector<Result<View>> views;
   views.reserve(ranges.size());
   const Result<> allowed = check_count(ranges.size());
@@ -181,11 +182,11 @@ std::vector<Result<View>> Client::get_ranges(std::span<const RefRange> ranges,
   std::vector<ObjectRanges*> object_of(ranges.size());
   for (const std::size_t i : order) {
     if (objects.empty() || objects.back().ref() != ranges[i].ref)
-      objects.emplace_back(state_->session, ranges[i].ref);
+      objects.emplace_back(session, ranges[i].ref);
     objects.back().add(*extents[i]);
     object_of[i] = &objects.back();
   }
-  fetch_ranges(state_->session, objects, options);
+  fetch_ranges(session, objects, options);
   for (std::size_t i = 0; i < ranges.size(); ++i)
     views.push_back(
         extents[i].and_then([&](Extent range) { return object_of[i]->view_of(range); }));

@@ -233,15 +233,16 @@ Result<Ref> Draft::seal(const Wait& wait) {
 }
 
 Result<Draft> Client::create(std::uint64_t size, const PutOptions& options) {
+  const auto session = state_->session(options.wait);
   const Result<> possible =
-      check_options(*state_->session, options).and_then([&] { return check_keys(options, 1); });
+      check_options(*session, options).and_then([&] { return check_keys(options, 1); });
   if (!possible) return fail(possible.error());
-  auto draft = std::make_unique<Draft::State>(state_->session, size, options);
+  auto draft = std::make_unique<Draft::State>(session, size, options);
   Deadline deadline(options.wait);
   const auto offset = draft->take_room(deadline);
   if (!offset) return fail(offset.error());
   draft->offset = *offset;
-  StoreMemory& memory = state_->session->memory();
+  StoreMemory& memory = session->memory();
   // If the store had room for the bytes but not for whole pages, all of the draft is scratch.
   if (*offset % os::page_size() == 0) draft->shared = memory.huge_pages_of({*offset, size});
   return memory.clear_pages(draft->shared)

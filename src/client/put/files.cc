@@ -110,15 +110,16 @@ class FilePutter {
 
 std::vector<Result<Ref>> Client::put_files(std::span<const std::string> paths,
                                            const PutOptions& options) {
+  const auto session = state_->session(options.wait);
   Deadline deadline(options.wait);
-  FilePutter putter(*this, *state_->session, options, deadline);
+  FilePutter putter(*this, *session, options, deadline);
   Result<> done = options.job ? check_keys(options, paths.size())
                               : fail(ErrorCode::kInvalidArgument, "put_files needs a job");
   for (std::size_t i = 0; done && i < paths.size(); ++i)
     done = FileToPut::at(paths[i]).and_then([&](const auto& file) { return putter.add(file); });
   auto made = done.and_then([&] { return putter.claim(); });
   if (!made) return {paths.size(), Result<Ref>(fail(made.error()))};
-  attach_keys(state_->session, options, *made, deadline);
+  attach_keys(session, options, *made, deadline);
   return std::move(*made);
 }
 

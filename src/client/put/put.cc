@@ -406,12 +406,14 @@ std::vector<Result<Ref>> Client::scatter(std::span<const Bytes> buffers,
   if (const auto fits = check_one_node_each(buffers.size(), nodes.size()); !fits) {
     return {buffers.size(), Result<Ref>(fail(fits.error()))};
   }
-  return save_objects(*this, state_->session, Sources::each_of(buffers), nodes, options);
+  return save_objects(*this, state_->session(options.wait), Sources::each_of(buffers), nodes,
+                      options);
 }
 
 std::vector<Result<Ref>> Client::put_many(std::span<const Bytes> buffers,
                                           const PutOptions& options) {
-  return scatter(buffers, std::vector(buffers.size(), state_->session->address()), options);
+  return scatter(buffers, std::vector(buffers.size(), state_->session(options.wait)->address()),
+                 options);
 }
 
 Result<Ref> Client::put_joined(std::span<const Bytes> parts, const PutOptions& options) {
@@ -420,7 +422,8 @@ Result<Ref> Client::put_joined(std::span<const Bytes> parts, const PutOptions& o
 
 std::vector<Result<Ref>> Client::put_many_joined(std::span<const std::span<const Bytes>> objects,
                                                  const PutOptions& options) {
-  return scatter_joined(objects, std::vector(objects.size(), state_->session->address()), options);
+  return scatter_joined(
+      objects, std::vector(objects.size(), state_->session(options.wait)->address()), options);
 }
 
 std::vector<Result<Ref>> Client::scatter_joined(std::span<const std::span<const Bytes>> objects,
@@ -429,7 +432,8 @@ std::vector<Result<Ref>> Client::scatter_joined(std::span<const std::span<const 
   if (const auto fits = check_one_node_each(objects.size(), nodes.size()); !fits) {
     return {objects.size(), Result<Ref>(fail(fits.error()))};
   }
-  return save_objects(*this, state_->session, Sources::each_joined(objects), nodes, options);
+  return save_objects(*this, state_->session(options.wait), Sources::each_joined(objects), nodes,
+                      options);
 }
 
 struct PendingPut::State {
@@ -476,13 +480,14 @@ Result<PendingPut> Client::start_scatter(std::span<const Bytes> buffers, std::ve
                                          const PutOptions& options) {
   return check_one_node_each(buffers.size(), nodes.size()).map([&] {
     return PendingPut(std::make_unique<PendingPut::State>(
-        state_->session, Sources::each_of(buffers), std::move(nodes), options));
+        state_->session(), Sources::each_of(buffers), std::move(nodes), options));
   });
 }
 
 PendingPut Client::start_put_joined(std::span<const Bytes> parts, const PutOptions& options) {
-  return PendingPut(std::make_unique<PendingPut::State>(
-      state_->session, Sources::joined(parts), std::vector{state_->session->address()}, options));
+  const auto session = state_->session();
+  return PendingPut(std::make_unique<PendingPut::State>(session, Sources::joined(parts),
+                                                        std::vector{session->address()}, options));
 }
 
 }  // namespace plasmid

@@ -60,9 +60,9 @@ Result<Ref> Client::put(Bytes buffer, const PutOptions& options) {
   if (buffer.size() <= wire::Put::kLargest && !options.key && options.keys.empty()) {
     std::optional<Result<Ref>> result;
     if (options.job || options.detached) {
-      result = put_in_two_trips(*state_->session, buffer, options);
+      result = put_in_two_trips(*state_->session(options.wait), buffer, options);
     } else if (options.copies == 1) {
-      result = put_in_one_trip(*state_->session, buffer, options.wait);
+      result = put_in_one_trip(*state_->session(options.wait), buffer, options.wait);
     }
     if (result) return *result;
   }

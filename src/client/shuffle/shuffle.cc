@@ -89,17 +89,17 @@ Result<Shuffle> Shuffle::from_bytes(Bytes bytes) {
 
 Result<Shuffle> Client::shuffle(const Job& job, std::string_view name,
                                 const ShuffleOptions& options) {
-  Session& session = *state_->session;
+  const auto session = state_->session(options.wait);
   Shuffle shuffle{{.label = std::string(name), .copies = job.copies},
                   options.producers,
                   options.partitions,
-                  options.nodes.empty() ? shuffles::members_up(session) : options.nodes};
+                  options.nodes.empty() ? shuffles::members_up(*session) : options.nodes};
   if (const Result<> valid = shuffles::check_shuffle(shuffle); !valid) return fail(valid.error());
   shuffle.nodes.resize(
       std::min({shuffle.nodes.size(), std::size_t{shuffle.partitions}, wire::kMostNodes}));
   shuffles::Steps steps(*this, shuffle, options.wait);
   const Result<> made =
-      find_or_make_child(session, job.id, name, steps.wait()).and_then([&](JobId id) {
+      find_or_make_child(*session, job.id, name, steps.wait()).and_then([&](JobId id) {
         shuffle.job.id = id;
         return agree_on_layout(*this, shuffle, steps);
       });

@@ -280,7 +280,7 @@ Result<bool> has_sound_copy(const Dataset::State& dataset, Deadline& deadline) {
 
 Result<Dataset> Client::open_dataset(const std::string& source, const Wait& wait, bool verify) {
   Deadline deadline(wait);
-  return plasmid::open_dataset(*this, state_->session, source, deadline, {.verify = verify})
+  return plasmid::open_dataset(*this, state_->session(wait), source, deadline, {.verify = verify})
       .map([](Opened opened) { return Dataset(std::move(opened)); });
 }
 
@@ -291,14 +291,14 @@ Result<std::string> Client::put_dataset(const std::string& path, const DatasetOp
 // All are loaded first, and then sealed, copied and committed together.
 Result<std::vector<std::string>> Client::put_datasets(std::span<const std::string> paths,
                                                       const DatasetOptions& options) {
-  if (auto possible = check_put(*state_->session, paths.size(), options); !possible) {
+  const auto session = state_->session(options.wait);
+  if (auto possible = check_put(*session, paths.size(), options); !possible) {
     return fail(possible.error());
   }
-  Session& session = *state_->session;
   const Saving saving{wire::kDatasetJob, options.copies.value_or(kDefaultCopies), options.label,
                       options.copies.value_or(1)};
   Deadline deadline(options.wait);
-  Unclaimed unclaimed(session);
+  Unclaimed unclaimed(*session);
   std::vector<Result<Ref>> made;
   std::vector<ObjectId> ids;
   std::vector<std::string> names;
@@ -306,7 +306,7 @@ Result<std::vector<std::string>> Client::put_datasets(std::span<const std::strin
   PutBatch batch;
   // The node's success may have been on its way, and a node that has stopped cannot take it back.
   const auto fail_with_names = [&](Error error, bool may_stop = false) {
-    if (!batch.has_more && (may_stop || !session.check_usable())) {
+    if (!batch.has_more && (may_stop || !session->check_usable())) {
       error.message += fmt::format("; if `plasmid ls` shows {}, free it", fmt::join(names, " or "));
     }
     return fail(error);
@@ -317,7 +317,7 @@ Result<std::vector<std::string>> Client::put_datasets(std::span<const std::strin
     const bool has_own_label = options.label.empty() && ids.size() < options.labels.size();
     const std::string& label = has_own_label ? options.labels[ids.size()] : options.label;
     Result<Opened> one =
-        Opener(*this, state_->session, path, deadline).put(ref, saving, label, unclaimed, batch);
+        Opener(*this, session, path, deadline).put(ref, saving, label, unclaimed, batch);
     if (!one && ref.id == ObjectId{}) return fail(one.error());
     ids.push_back(ref.id);
     names.push_back(wire::name_of(ref.id, ref.owner_node).to_string());
@@ -334,7 +334,7 @@ Result<std::vector<std::string>> Client::put_datasets(std::span<const std::strin
     }
   }
   loaded.clear();
-  make_copies(session, made, saving, deadline);
+  make_copies(*session, made, saving, deadline);
   // If one has failed, the caller gets no name, so `unclaimed` must free the others.
   if (std::ranges::all_of(made, &Result<Ref>::has_value)) unclaimed.claim(made);
   for (std::size_t i = 0; i < made.size(); ++i) {
@@ -345,10 +345,11 @@ Result<std::vector<std::string>> Client::put_datasets(std::span<const std::strin
 }
 
 Result<> Client::free_dataset(std::string_view name, const Wait& wait) {
+  const auto session = state_->session(wait);
   const Result<wire::DatasetKey> key = parse_name(name);
   if (!key) return fail(key.error());
   Deadline deadline(wait);
-  Call call(*state_->session);
+  Call call(*session);
   call.send(wire::FreeDataset{0, *key});
   const auto done = call.wait_for_whole<wire::Done>(deadline);
   if (!done) return fail(done.error());

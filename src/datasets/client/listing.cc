@@ -85,12 +85,12 @@ std::vector<DatasetInfo> values_of(InfoByKey& by_key) {
 }  // namespace
 
 Result<std::vector<DatasetInfo>> Client::datasets(const Wait& wait) {
-  Session& session = *state_->session;
+  const auto session = state_->session(wait);
   const Time began = os::now();
   Deadline deadline(wait);
-  Call call(session);
+  Call call(*session);
   call.send(wire::ListDatasets{});
-  Result<JobListing> saved = list_job(session, wire::kDatasetJob, deadline);
+  Result<JobListing> saved = list_job(*session, wire::kDatasetJob, deadline);
   InfoByKey by_key;
   if (const auto taken = take_copies(call, by_key, deadline); !taken) return fail(taken.error());
   if (!saved) {
@@ -105,7 +105,7 @@ Result<std::vector<DatasetInfo>> Client::datasets(const Wait& wait) {
   }
   std::erase_if(unseen, [&](const auto& entry) { return by_key.contains(entry.first); });
   if (!saved->gap) {
-    const Result<> sought = seek(session, unseen, by_key, deadline, began);
+    const Result<> sought = seek(*session, unseen, by_key, deadline, began);
     if (!sought) return fail(sought.error());
     const auto homes = std::views::values(unseen);
     saved->gap = wire::Gap::without({homes.begin(), homes.end()});

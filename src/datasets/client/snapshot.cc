@@ -267,7 +267,7 @@ class Snapshot::State {
 
 Result<Snapshot> Snapshot::take(Client& client, const std::string& source,
                                 const SnapshotOptions& options) {
-  auto state = std::make_unique<State>(client.state_->session, source);
+  auto state = std::make_unique<State>(client.state_->session(options.wait), source);
   return check_kind(source).and_then([&] { return state->take(client, options); }).map([&] {
     return Snapshot(std::move(state));
   });

@@ -33,6 +33,7 @@ constexpr std::array kShownStats{"store_capacity_bytes",
                                  "datasets",
                                  "dataset_bytes",
                                  "workers",
+                                 "oldest_protocol",
                                  "fetches",
                                  "queued_pushes",
                                  "waiting_calls",
@@ -76,7 +77,11 @@ struct Scope {
 
   void add(const Scope& other) {
     for (const auto& [name, value] : other.stats.items()) {
-      stats[name] = stats.value(name, std::uint64_t{0}) + value.get<std::uint64_t>();
+      const auto theirs = value.get<std::uint64_t>();
+      const std::uint64_t ours = stats.value(name, name == "oldest_protocol" ? theirs : 0);
+      stats[name] = name == "oldest_protocol"   ? std::min(ours, theirs)
+                    : name == "newest_protocol" ? std::max(ours, theirs)
+                                                : ours + theirs;
     }
     for (const auto& [label, owner] : other.owners) {
       const auto [known, is_new] = owners.try_emplace(label, owner);
@@ -165,6 +170,7 @@ class Builder {
     const json& stats = report.at("stats");
     for (const char* name : kShownStats)
       node.scope.stats[name] = stats.at(name).get<std::uint64_t>();
+    node.scope.stats["newest_protocol"] = report.at("protocol").get<std::uint64_t>();
     if (stats.at("draining") != 0) node.worsen("draining", "it takes no new primary copies");
     if (report.contains("not_joined")) node.worsen("down", report.at("not_joined"));
     measure_rates(report, node);

@@ -1,0 +1,220 @@
+"""A client outlasts its node's process."""
+
+import asyncio
+import collections
+import gc
+import itertools
+import os
+import subprocess
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+import plasmid
+from load import load
+from plasmid.aio import AsyncStore
+from support import (
+    MIB,
+    PATIENCE_SECONDS,
+    PROGRAM,
+    ROOT,
+    descriptors,
+    frozen,
+    random_bytes,
+    run,
+    store_mappings,
+    wait_until,
+    wait_until_empty,
+)
+
+
+def restart(node, how="crash"):
+    if how == "SIGTERM":
+        node.process.terminate()
+        node.process.wait(PATIENCE_SECONDS)
+    node.restart()
+
+
+@pytest.mark.parametrize("how", ["crash", "SIGTERM"])
+def test_calls_work_again_and_only_the_connections_own_objects_have_ended(start_cluster, how):
+    cluster = start_cluster(3, drain_time="3s")
+    store, data = cluster.connect(0), random_bytes(MIB)
+    job = store.job("results")
+    own, saved = store.put(data), store.put(data, job=job, key="saved")
+    view = store.get(own)
+    restart(cluster.nodes[0], how)
+
+    assert store.get(store.lookup(job, "saved")) == store.get(saved) == data
+    assert cluster.connect(1).get(store.put(b"new")) == b"new"
+    with pytest.raises(plasmid.OwnerDied, match="its node was restarted"):
+        store.get(own)
+    store.free(own)
+    store.put_many([random_bytes(MIB)] * 40)
+    assert view == data
+
+
+def test_calls_fail_while_the_node_is_away_and_say_why(cluster, here):
+    cluster.nodes[0].kill()
+    wait_until(here._has_ended, "it has noticed")
+    for _ in range(2):
+        with pytest.raises(plasmid.NodeUnreachable, match="has gone"):
+            here.put(b"x")
+    wait_until(lambda: "none is running" in str(pytest.raises(plasmid.Error, here.stats)), "so")
+    cluster.nodes[0].restart()
+    assert here.get(here.put(b"x")) == b"x"
+
+
+def test_what_was_under_way_fails_and_is_not_done_again(cluster, here, there, background):
+    job = there.job("results")
+    with pytest.raises(plasmid.NodeUnreachable), here.create(MIB, job=job):
+        with frozen(cluster.nodes[0]):
+            put = background(here.put, b"x", job=job)
+            wait_until(put.running, "the put has begun")
+            assert not here._has_ended()
+            cluster.nodes[0].kill()
+            assert isinstance(put.exception(), plasmid.NodeUnreachable)
+        cluster.nodes[0].restart()
+        later = here.put(b"y", job=job)
+    assert there.refs(job) == [later]
+
+
+def test_no_put_is_saved_twice_however_restarts_fall_among_threads(start_cluster):
+    cluster = start_cluster(3)
+    store, other = cluster.connect(0), cluster.connect(1)
+    job, numbers, confirmed = other.job("results"), itertools.count(), {}
+    allowance = threading.Semaphore(0)
+
+    def put():
+        allowance.acquire(timeout=0.01)
+        data = str(next(numbers)).encode()
+        try:
+            confirmed[store.put(data, job=job)] = data
+        except plasmid.NodeUnreachable:
+            pass
+
+    with load(*[put] * 4):
+        for _ in range(4):
+            allowance.release(400)
+            wait_until(lambda at=len(confirmed) + 50: len(confirmed) > at, "puts succeed")
+            cluster.nodes[0].restart()
+    refs = other.refs(job)
+    saved = dict(zip(refs, map(bytes, other.get_many(refs)), strict=True))
+    assert confirmed.items() <= saved.items()
+    assert set(collections.Counter(saved.values()).values()) == {1}
+
+
+def test_threads_that_connect_at_once_end_up_with_one_owner(cluster, here):
+    cluster.nodes[0].restart()
+    with ThreadPoolExecutor(16) as pool:
+        refs = list(pool.map(here.put, [b"x"] * 16))
+    assert here.get_many(refs) == [b"x"] * 16
+    assert [owner["objects"] for owner in here.owned_here()] == [16]
+
+
+def test_restarts_leave_no_descriptor_thread_or_mapping(start_cluster):
+    cluster = start_cluster(1)
+    store = cluster.connect()
+
+    def used():
+        store.get(store.put(b"x"))
+        return (
+            len(descriptors(os.getpid())),
+            len(os.listdir("/proc/self/task")),
+            len(store_mappings()),
+        )
+
+    gc.collect()
+    before = used()
+    for _ in range(5):
+        cluster.nodes[0].restart()
+        store.stats()
+    wait_until(lambda: all(map(int.__le__, used(), before)), "all is as before")
+
+
+@pytest.mark.parametrize("end", ["close", "kill"])
+def test_a_job_still_ends_with_its_maker(cluster, there, start_worker, end):
+    script = """
+        store = plasmid.connect(sys.argv[1])
+        store.put(b"x", job=store.job("mine")), store.job("lasting", detached=True)
+        print(); input()
+        print(len(store.jobs())); input()
+        store.close(); input()
+    """
+    maker = start_worker(script, cluster.nodes[0].socket)
+    maker.stdout.readline()
+    cluster.nodes[0].restart()
+    print(file=maker.stdin, flush=True)
+    assert maker.stdout.readline() == "2\n"
+    maker.kill() if end == "kill" else print(file=maker.stdin, flush=True)
+    wait_until(lambda: [job.label for job in there.jobs()] == ["lasting"], "its job has ended")
+
+
+def test_a_store_that_is_closed_or_told_not_to_stays_unconnected(cluster, here):
+    with plasmid.connect(cluster.nodes[0].socket, reconnect=False) as fixed:
+        cluster.nodes[0].kill()
+        here.close()
+        cluster.nodes[0].restart()
+        for store in (here, fixed):
+            with pytest.raises(plasmid.NodeUnreachable):
+                store.stats()
+
+
+def test_a_relative_path_outlasts_a_change_of_directory(cluster, monkeypatch):
+    directory, name = os.path.split(cluster.nodes[0].socket)
+    monkeypatch.chdir(directory)
+    with plasmid.connect(name) as store:
+        monkeypatch.chdir("/")
+        cluster.nodes[0].restart()
+        assert store.nodes()
+        assert store.get(store.put(b"x")) == b"x"
+
+
+def test_asyncio_connects_again_without_holding_up_the_loop(cluster, here, there):
+    async def main():
+        store, ref, node = AsyncStore(here), there.put(b"x"), cluster.nodes[0]
+        for call in (store.put(b"y"), store.get(ref), store.free(ref)):
+            node.restart()
+            with frozen(node):
+                task = asyncio.ensure_future(call)
+                assert not (await asyncio.wait([task], timeout=0.2))[0]
+            await task
+
+    asyncio.run(main())
+
+
+def test_a_driver_goes_on_and_frees_what_it_dropped_meanwhile(cluster, here, there):
+    with here.job("pipeline") as job:
+        driver = plasmid.Driver(here, job)
+        dropped, kept = driver.put("dropped"), driver.put("kept")
+        cluster.nodes[0].kill()
+        del dropped
+        wait_until(lambda: driver._claims._unfreed, "the free has failed")
+        cluster.nodes[0].restart()
+        wait_until(lambda: len(there.refs(job)) == 1, "the dropped result is freed")
+        assert driver.get([kept, driver.put("new")]) == ["kept", "new"]
+    wait_until_empty(there)
+
+
+def test_a_worker_that_only_watches_does_not_keep_a_stopping_node(start_cluster):
+    cluster = start_cluster(2, drain_time="1h")
+    watcher = cluster.connect(0)
+
+    def look():
+        try:
+            watcher.stats()
+        except plasmid.NodeUnreachable:
+            threading.Event().wait(0.01)
+
+    with load(look):
+        assert run(PROGRAM, "stop", "--socket", cluster.nodes[0].socket).returncode == 0
+    assert cluster.nodes[0].process.wait(PATIENCE_SECONDS) == 0
+
+
+def test_a_cpp_client_connects_again(cluster):
+    command = [ROOT / "build/release/tests/client_restart", cluster.nodes[0].socket]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as client:
+        client.stdout.readline()
+        cluster.nodes[0].restart()
+        client.stdin.close()
+        assert client.wait() == 0
