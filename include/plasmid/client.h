@@ -307,8 +307,7 @@ class Client {
   // Lets go of the connection, but keeps its objects. It is closed once it owns nothing, and all
   // its views and other handles have gone.
   void release() &&;
-  // Whether it is closed, this is a forked child, or its node has gone and no call has connected
-  // since. A silent node has not gone.
+  // Whether it is closed, in a forked child, or still without its node. A silent one has not gone.
   bool has_ended() const;
 
   // This node's name, as "HOST:PORT".

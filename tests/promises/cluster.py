@@ -243,7 +243,7 @@ class Host:
             )
         while True:
             try:
-                store = plasmid.connect(self.socket, 1)
+                store = plasmid.connect(self.socket, 1, reconnect=False)
                 break
             except plasmid.Error:
                 if node.popen.poll() is not None:

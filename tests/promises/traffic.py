@@ -27,7 +27,7 @@ class Traffic:
         self.run = json.loads((record / "run.json").read_text())
         self.T, self.name, self.host, self.scratch = self.run["timeout"], name, host, scratch
         self.lines = Lines(record / f"calls-{name}.jsonl")
-        self.store = plasmid.connect(scratch / f"{host}.sock")
+        self.store = plasmid.connect(scratch / f"{host}.sock", reconnect=False)
         self.me = Caller(self.lines, name, host, self.store)
         self.board = Board(scratch / "board")
         self.rng = random.Random(f"{self.run['seed']} {name}")
@@ -112,7 +112,7 @@ class Traffic:
             return
         try:
             if host not in self.visits:
-                store = plasmid.connect(self.scratch / f"{host}.sock", 0.2)
+                store = plasmid.connect(self.scratch / f"{host}.sock", 0.2, reconnect=False)
                 self.visits[host] = Caller(self.lines, self.name, host, store)
             visit = self.visits[host]
         except (plasmid.Error, KeyError):

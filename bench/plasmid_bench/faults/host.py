@@ -248,7 +248,7 @@ class _Host:
         threading.excepthook = _crash
         plan, node_is_alive = self._plan, Path(f"/proc/{self._node.pid}").exists
         try:
-            store = plasmid.connect(self._node.socket)
+            store = plasmid.connect(self._node.socket, reconnect=False)  # A worker is one owner.
         except plasmid.NodeUnreachable:
             return
         if not node_is_alive():  # Then it is not known which node answered.

@@ -224,11 +224,13 @@ def test_a_restarted_node_gets_back_all_pages_but_those_of_live_views(cluster, s
     successor.put_many([bytes(MIB)] * 60)
     kept[:] = bytes(MIB)
     assert views == [buffers[10], buffers[30]]
-    for call in (draft.seal, lambda: idle.put(b"late"), lambda: viewing.get(refs[0])):
-        with pytest.raises(plasmid.NodeUnreachable):
-            call()
-    with pytest.raises(plasmid.OwnerDied):
-        successor.get(refs[0])
+    with pytest.raises(plasmid.NodeUnreachable):
+        draft.seal()
+    for reader in (successor, viewing, idle):
+        with pytest.raises(plasmid.OwnerDied):
+            reader.get(refs[0])
+    assert successor.get(idle.put(b"late")) == b"late"
+    assert views == [buffers[10], buffers[30]]
 
 
 @pytest.mark.parametrize("parent", ["pass", "store.close()", "os._exit(0)"])

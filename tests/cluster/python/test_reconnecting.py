@@ -2,11 +2,13 @@
 
 import asyncio
 import collections
+import contextlib
 import gc
 import itertools
 import os
 import subprocess
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -56,11 +58,11 @@ def test_calls_work_again_and_only_the_connections_own_objects_have_ended(start_
 
 def test_calls_fail_while_the_node_is_away_and_say_why(cluster, here):
     cluster.nodes[0].kill()
-    wait_until(here._has_ended, "it has noticed")
-    for _ in range(2):
-        with pytest.raises(plasmid.NodeUnreachable, match="has gone"):
-            here.put(b"x")
-    wait_until(lambda: "none is running" in str(pytest.raises(plasmid.Error, here.stats)), "so")
+    with pytest.raises(plasmid.NodeUnreachable, match="has gone"):
+        here.stats()
+    time.sleep(0.01)  # It looks for the node at most every 2 ms.
+    with pytest.raises(plasmid.NodeUnreachable, match=r"has gone.*none is running"):
+        here.put(b"x")
     cluster.nodes[0].restart()
     assert here.get(here.put(b"x")) == b"x"
 
@@ -88,15 +90,14 @@ def test_no_put_is_saved_twice_however_restarts_fall_among_threads(start_cluster
     def put():
         allowance.acquire(timeout=0.01)
         data = str(next(numbers)).encode()
-        try:
+        with contextlib.suppress(plasmid.NodeUnreachable):
             confirmed[store.put(data, job=job)] = data
-        except plasmid.NodeUnreachable:
-            pass
 
     with load(*[put] * 4):
         for _ in range(4):
             allowance.release(400)
-            wait_until(lambda at=len(confirmed) + 50: len(confirmed) > at, "puts succeed")
+            enough = len(confirmed) + 50
+            wait_until(lambda enough=enough: len(confirmed) > enough, "puts succeed")
             cluster.nodes[0].restart()
     refs = other.refs(job)
     saved = dict(zip(refs, map(bytes, other.get_many(refs)), strict=True))
@@ -204,7 +205,7 @@ def test_a_worker_that_only_watches_does_not_keep_a_stopping_node(start_cluster)
         try:
             watcher.stats()
         except plasmid.NodeUnreachable:
-            threading.Event().wait(0.01)
+            time.sleep(0.01)
 
     with load(look):
         assert run(PROGRAM, "stop", "--socket", cluster.nodes[0].socket).returncode == 0
