@@ -8,7 +8,7 @@
 # make pythons  tests the wheel on conda-forge's Python 3.11 to 3.14: needs micromamba or conda
 # make docs     builds the documentation site into site/
 # make wheel    leaves in dist/ a manylinux wheel with the package and the command, for PYTHON=...
-# make measure  measures all that docs/performance.md shows: root, 32 cores, 128 GB, an hour
+# make measure  measures all that docs/performance.md shows: root, 32 cores, 128 GB, two hours
 # make figures  rewrites the tables and plots of the documents from what was measured
 # make lint     checks formatting, types, static analysis and the shape of the code
 # make format   rewrites the sources in the project's style
@@ -69,7 +69,7 @@ wheel: needs-wheel
 	    --wheel-dir $(DIST) build/wheel/*.whl
 
 measure: needs-test all
-	echo defaults current wave peers | xargs -n 1 $(BIN)/python bench/measure.py \
+	$(BIN)/python bench/measure.py all $(if $(BEFORE),--build $(BEFORE)) \
 	    --commit $$(git describe --always --dirty --exclude '*')
 
 figures: needs-test

@@ -1,4 +1,4 @@
-"""Measures one series of what docs/performance.md shows, and records it in bench/results.
+"""Measures what docs/performance.md shows, or one series of it, and records it in bench/results.
 
 It needs root, and an idle machine with 32 cores and 128 GB. `make measure` runs it.
 """
@@ -17,6 +17,7 @@ from typing import Any, NamedTuple
 from plasmid_bench.network import Loopback
 
 ROOT = Path(__file__).resolve().parent.parent
+RESULTS = ROOT / "bench/results"
 SEED = 9203  # Nothing was tuned on it. Take a new one for each version.
 PATIENCE_SECONDS = 400
 # As every version spells them.
@@ -87,18 +88,17 @@ def peer(options: str, *figures: str) -> Case:
 
 BROADCAST = "rack --rate 1Gbit --scale 0.1 --arguments 0"
 
-# Each version runs the cases of the one before it, and those that it adds.
-FIRST = {
-    "dense": job("dense"),
-    "dense-warm": job("dense", "warm"),
-    "rack": job("rack"),
-    "wide": job("wide"),
-}
-PREVIOUS = FIRST | {
-    "swarm": job("swarm"),
-    "crumbs": job("crumbs"),
-    "cohort": job("cohort"),
-    "rack-warm": job("rack", "warm"),
+
+def jobs(settings: str, *names: str) -> dict[str, Case]:
+    """Each name is a profile's, and may end in "-warm"."""
+    parts = {name: name.partition("-") for name in names}
+    return {name: job(of, mode or "cold", settings) for name, (of, _, mode) in parts.items()}
+
+
+HEADLINE = ("dense", "dense-warm")
+OTHER_PROFILES = ("rack", "rack-warm", "wide", "swarm", "crumbs", "cohort")
+
+CURRENT = jobs(PLAIN, *HEADLINE, *OTHER_PROFILES) | {
     "pair": links("pair"),
     "pair-tls": encrypted(links("pair")),
     "resident": node("resident", cpu="CPU of all over that of one", ms="get by 32, ms"),
@@ -108,8 +108,6 @@ PREVIOUS = FIRST | {
     "local-get": small_objects("local_get", "1KB"),
     "remote-get": small_objects("remote_get", "1KB"),
     "popular": Case("waits --cases popular --rate 200Mbit --nodes 60", {"s": "popular/seconds"}),
-}
-CURRENT = PREVIOUS | {
     "racks": job("wide --racks 15"),
     "pair-25g": links("pair", "--rate 25Gbit --connection-rate 5Gbit"),
     "three-100g": links("broadcast", "--peers 3 --rate 100Gbit"),
@@ -121,13 +119,12 @@ CURRENT = PREVIOUS | {
     "mooncake": peer("mooncake --threads 16", "gbit"),
     "valkey": peer("valkey", "mset", "mget", "get"),
 }
-DEFAULTS = {
-    "dense": job("dense", "cold", DEFAULT),
-    "dense-warm": job("dense", "warm", DEFAULT),
+DEFAULTS = jobs(DEFAULT, *HEADLINE) | {
     "pair": links("pair"),
     "pair-encrypted": encrypted(links("pair")),
     "ucx": peer("ucx --threads 5", "gbit"),  # Ten processes: about the pair's cores.
 }
+PROFILES = jobs(DEFAULT, *OTHER_PROFILES) | {"racks": job("wide --racks 15", "cold", DEFAULT)}
 WAVE = {
     "silent": wave("silent"),
     "silent-tls": encrypted(wave("silent")),
@@ -144,10 +141,10 @@ PEERS = {
 }
 SERIES = {
     "defaults": DEFAULTS,
+    "before": jobs(DEFAULT, *HEADLINE),
+    "profiles": PROFILES,
     "current": CURRENT,
     "wave": WAVE,
-    "previous": PREVIOUS,
-    "first": FIRST,
     "peers": PEERS,
 }
 
@@ -196,35 +193,63 @@ def stolen_seconds() -> float:
     return int(Path("/proc/stat").read_text().split()[8]) / os.sysconf("SC_CLK_TCK")
 
 
+def record(series: str, names: list[str], commit: str, build: Path | None, path: Path) -> list[str]:
+    """Adds a run of each of these cases to the file. Returns those that failed."""
+    failed = []
+    with path.open("a", buffering=1) as results:
+        print(f"commit: {commit}\nmachine: {describe_machine()}", file=results)
+        for name in names:
+            case, start, stolen = SERIES[series][name], time.monotonic(), stolen_seconds()
+            try:
+                print(name, *figures_in(output_of(case, build), case), file=results)
+            except subprocess.SubprocessError:
+                failed.append(name)
+            took, stolen = time.monotonic() - start, stolen_seconds() - stolen
+            print(f"{name} took {took:.0f} s, with {stolen:.0f} s of CPU steal time", flush=True)
+    return failed
+
+
+def record_all(commit: str, rounds: int, release: Path | None) -> list[str]:
+    """Each round goes through all series, so those that are compared alternate."""
+    sources: dict[str, tuple[str, Path | None]] = dict.fromkeys(SERIES, (commit, None))
+    del sources["before"]
+    if release:
+        its = subprocess.check_output(["git", "-C", release, "describe", "--always"], text=True)
+        sources = {"before": (its.strip(), release)} | sources
+    for series in sources:
+        (RESULTS / f"{series}.txt").write_text("")
+    return [
+        f"{series}/{name}"
+        for series, source in [*sources.items()] * rounds
+        for name in record(series, [*SERIES[series]], *source, RESULTS / f"{series}.txt")
+    ]
+
+
 def main(arguments: list[str]) -> int:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("series", choices=SERIES)
+    parser.add_argument("series", choices=["all", *SERIES])
     parser.add_argument("--commit", required=True, help="the one that is measured")
-    parser.add_argument("--build", type=Path, metavar="DIR", help="its checkout, if not this one")
+    parser.add_argument("--build", type=Path, metavar="DIR", help="the checkout for `before`")
     parser.add_argument("--rounds", type=int, default=3, help="each runs every case; default: 3")
     parser.add_argument("--cases", nargs="+", metavar="CASE", help="default: all of the series")
     parser.add_argument("--output", type=Path, help="default: bench/results/SERIES.txt")
     parser.add_argument("--append", action="store_true", help="keep the runs that it has")
     options = parser.parse_args(arguments)
-    cases = SERIES[options.series]
-    if unknown := {*(options.cases or [])} - {*cases}:
-        parser.error(f"{' '.join(sorted(unknown))} is not among {' '.join(cases)}")
-    if options.series in ("first", "previous") and not options.build:
-        parser.error("an earlier version needs --build")
-
-    failed = []
-    path = options.output or ROOT / f"bench/results/{options.series}.txt"
-    with path.open("a" if options.append else "w", buffering=1) as results:
-        print(f"commit: {options.commit}\nmachine: {describe_machine()}", file=results)
-        for name in list(options.cases or cases) * options.rounds:
-            start, stolen = time.monotonic(), stolen_seconds()
-            try:
-                output = output_of(cases[name], options.build)
-                print(name, *figures_in(output, cases[name]), file=results)
-            except subprocess.SubprocessError:
-                failed.append(name)
-            took, stolen = time.monotonic() - start, stolen_seconds() - stolen
-            print(f"{name} took {took:.0f} s, with {stolen:.0f} s of CPU steal time", flush=True)
+    if options.series == "all":
+        if options.cases or options.output or options.append:
+            parser.error("--cases, --output and --append are for one series")
+        failed = record_all(options.commit, options.rounds, options.build)
+    else:
+        cases = SERIES[options.series]
+        if unknown := {*(options.cases or [])} - {*cases}:
+            parser.error(f"{' '.join(sorted(unknown))} is not among {' '.join(cases)}")
+        if options.series == "before" and not options.build:
+            parser.error("the last release needs --build")
+        path = options.output or RESULTS / f"{options.series}.txt"
+        if not options.append:
+            path.write_text("")
+        names = list(options.cases or cases) * options.rounds
+        failed = record(options.series, names, options.commit, options.build, path)
     if failed:
         print(f"These failed, and are missing from the results: {' '.join(failed)}")
     return 1 if failed else 0

@@ -134,19 +134,32 @@ def table(headings: list[str], rows: Iterable[list[str]]) -> str:
     return "\n\n" + "".join(f"| {' | '.join(line)} |\n" for line in lines) + "\n"
 
 
-def jobs(results: Results, series: str, heading: str, older: dict[str, str]) -> str:
-    """The cases of the main job that a series has. `older` are the headings of other series."""
+def against_limit(results: Results, case: str) -> list[str]:
+    """The cells of a "SERIES CASE": its wire limit, its seconds, and those over the limit."""
+    seconds, limit = f"{case} s", f"{case} limit"
+    if limit not in results:
+        return ["", results.cell(seconds), ""]
+    over = cell(results[seconds] / results[limit])
+    return [rounded(np.median(results[limit])), results.cell(seconds), over]
+
+
+def headline(results: Results) -> str:
+    rows = [
+        [title, *against_limit(results, f"defaults {case}"), results.cell(f"before {case} s")]
+        for case, title in JOBS.items()
+        if f"defaults {case} s" in results
+    ]
+    return table(["Seconds", "Wire limit", "Plasmid", "Over the limit", "Version 2.1"], rows)
+
+
+def jobs(results: Results) -> str:
     rows = []
     for case, title in JOBS.items():
-        if (seconds := f"{series} {case} s") not in results:
-            continue
-        limit, over = "", ""
-        if (figure := f"{series} {case} limit") in results:
-            limit = rounded(np.median(results[figure]))
-            over = cell(results[seconds] / results[figure])
-        others = [results.cell(f"{other} {case} s") for other in older]
-        rows.append([title, limit, results.cell(seconds), over, *others])
-    return table(["Seconds", "Wire limit", heading, "Over the limit", *older.values()], rows)
+        series = "defaults" if f"defaults {case} s" in results else "profiles"
+        clear = against_limit(results, f"current {case}")[1:]
+        rows.append([title, *against_limit(results, f"{series} {case}")[1:], *clear])
+    over = "Over its limit"
+    return table(["Seconds", "The defaults", over, "Clear text, one copy", over], rows)
 
 
 def waves(results: Results) -> str:
@@ -164,10 +177,9 @@ def waves(results: Results) -> str:
 def rates(results: Results, unit: str, titles: dict[str, tuple[str, dict[str, str]]]) -> str:
     rows = []
     for title, (figure, peers) in titles.items():
-        ours = [results.cell(f"{series} {figure}", np.min) for series in ("current", "previous")]
         theirs = [f"{name} {results.cell(f'current {key}', np.min)}" for name, key in peers.items()]
-        rows.append([title, *ours, ", ".join(theirs)])
-    return table([unit, "Plasmid", "Version 1.1", "Peers"], rows)
+        rows.append([title, results.cell(f"current {figure}", np.min), ", ".join(theirs)])
+    return table([unit, "Plasmid", "Peers"], rows)
 
 
 def large_objects(results: Results) -> str:
@@ -177,11 +189,8 @@ def large_objects(results: Results) -> str:
         "Putting it, ms": "seal put",
         "Sealing it as a draft, ms": "seal ms",
     }
-    rows = [
-        [title, results.cell(f"current {figure}"), results.cell(f"previous {figure}")]
-        for title, figure in titles.items()
-    ]
-    return table(["One object of 3 GB on one node", "Plasmid", "Version 1.1"], rows)
+    rows = [[title, results.cell(f"current {figure}")] for title, figure in titles.items()]
+    return table(["One object of 3 GB on one node", "Plasmid"], rows)
 
 
 def runtimes(results: Results) -> str:
@@ -205,26 +214,28 @@ def runtimes(results: Results) -> str:
 
 def passages(results: Results) -> dict[str, str]:
     """What goes between the marks of each name."""
-    return results.facts | {
-        "headline": jobs(results, "defaults", "Plasmid", {"before": "Version 2.1"}),
-        "jobs": jobs(
-            results, "current", "Clear text", {"previous": "Version 1.1", "first": "First version"}
-        ),
-        "waves": waves(results),
-        "runtimes": runtimes(results),
-        "transfers": rates(results, "Gbit/s", TRANSFERS),
-        "large-objects": large_objects(results),
-        "small-objects": rates(results, "Thousands of objects a second", SMALL_OBJECTS),
-        "popular": results.cell("current popular s"),
-        "previous-popular": results.cell("previous popular s"),
-        "ray": results.ratio("peers ray s", "defaults dense s"),
-        "pair": results.cell("defaults pair gbit", np.min),
-        "pair-encrypted": results.cell("defaults pair-encrypted gbit", np.min),
-        "small-ucx": results.cell("defaults ucx gbit", np.min),
-        "ucx": results.ratio("current ucx gbit", "current pair gbit"),
-        "mooncake": results.ratio("current mooncake gbit", "current pair gbit"),
-        "valkey": results.ratio("current valkey mget", "current gather 1KB"),
-    }
+    unmeasured = dict.fromkeys(("profiles-commit", "profiles-machine"), "not yet measured")
+    return (
+        unmeasured
+        | results.facts
+        | {
+            "headline": headline(results),
+            "jobs": jobs(results),
+            "waves": waves(results),
+            "runtimes": runtimes(results),
+            "transfers": rates(results, "Gbit/s", TRANSFERS),
+            "large-objects": large_objects(results),
+            "small-objects": rates(results, "Thousands of objects a second", SMALL_OBJECTS),
+            "popular": results.cell("current popular s"),
+            "ray": results.ratio("peers ray s", "defaults dense s"),
+            "pair": results.cell("defaults pair gbit", np.min),
+            "pair-encrypted": results.cell("defaults pair-encrypted gbit", np.min),
+            "small-ucx": results.cell("defaults ucx gbit", np.min),
+            "ucx": results.ratio("current ucx gbit", "current pair gbit"),
+            "mooncake": results.ratio("current mooncake gbit", "current pair gbit"),
+            "valkey": results.ratio("current valkey mget", "current gather 1KB"),
+        }
+    )
 
 
 def plot_peers(results: Results) -> Figure:
@@ -232,7 +243,7 @@ def plot_peers(results: Results) -> Figure:
     for axes, (title, bars) in zip(figure.subplots(1, 2), PANELS.items(), strict=True):
         for name, key in bars.items():
             runs = results[key]
-            axes.barh(name, np.median(runs), 0.7, color=OURS if "current" in key else THEIRS)
+            axes.barh(name, np.median(runs), 0.7, color=OURS if name == "Plasmid" else THEIRS)
             axes.plot(runs, [name] * len(runs), "k.", markersize=2.5)
             beside = {"xytext": (6, 0), "textcoords": "offset points", "va": "center"}
             axes.annotate(rounded(np.median(runs)), (runs.max(), name), size=9, **beside)

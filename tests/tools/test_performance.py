@@ -77,7 +77,23 @@ def test_results_of_two_commits_are_refused(tree, capfd):
     make_figures(tree)
 
 
-@pytest.mark.parametrize("series", measure.SERIES)
+def test_measuring_all_series_gives_every_figure_from_one_commit(tree, monkeypatch):
+    def figures_in(_output, case):
+        return [f"{figure}=4.25" for figure in case.figures]
+
+    monkeypatch.setattr(measure, "RESULTS", tree / "bench/results")
+    monkeypatch.setattr(measure, "output_of", lambda *_: None)
+    monkeypatch.setattr(measure, "figures_in", figures_in)
+    assert measure.main(["all", "--commit=abc1234"]) == 0
+
+    make_figures(tree)
+    text = "".join((tree / document).read_text() for document in DOCUMENTS)
+    assert {*re.findall(r"(?<!before)-commit -->(.*?)<", text)} == {"abc1234"}
+    jobs = re.search(r"<!-- jobs -->(.*?)<!-- end", text, re.S)[1]
+    assert jobs.count("4.25 (4.25)") == 2 * jobs.count("\n| `")
+
+
+@pytest.mark.parametrize("series", sorted(path.stem for path in ROOT.glob("bench/results/*")))
 def test_the_results_have_as_many_runs_of_every_case_as_the_documents_say(series):
     lines = (ROOT / f"bench/results/{series}.txt").read_text()
     runs = Counter(re.findall(r"^([\w-]+) ", lines, re.M))
