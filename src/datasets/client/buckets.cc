@@ -40,22 +40,20 @@ bool write_at(const os::Fd& file, Bytes bytes, std::uint64_t offset) {
 
 // The file is opened for each piece, so that any number of them take few descriptors.
 Result<s3::Upload> upload_of(int tree, const std::string& name, std::string key) {
-  const auto changed = [name] {
-    return fail(ErrorCode::kSystem, "something changed " + name + " in /dev/shm: try again");
-  };
   struct stat listed{};
-  if (fstatat(tree, name.c_str(), &listed, 0) != 0) return changed();
+  if (fstatat(tree, name.c_str(), &listed, 0) != 0) return changed_in_memory(name);
   const auto read = [=](std::uint64_t offset, MutableBytes room) -> Result<> {
     const os::Fd file(openat(tree, name.c_str(), O_RDONLY | O_CLOEXEC));
     if (!file) return os::last_error("read " + name);
     struct stat status{};
     const bool is_read =
         pread(file.get(), room.data(), room.size(), static_cast<off_t>(offset)) == std::ssize(room);
-    return is_read && fstat(file.get(), &status) == 0 && is_finished_file(status) ? Result<>()
-                                                                                  : changed();
+    return is_read && fstat(file.get(), &status) == 0 && is_finished_file(status)
+               ? Result<>()
+               : changed_in_memory(name);
   };
   const std::uint64_t size = S_ISDIR(listed.st_mode) ? 0 : listed.st_size;
-  if (!S_ISDIR(listed.st_mode) && !is_finished_file(listed)) return changed();
+  if (!S_ISDIR(listed.st_mode) && !is_finished_file(listed)) return changed_in_memory(name);
   return s3::Upload{std::move(key), size, read};
 }
 

@@ -137,7 +137,7 @@ int safe_to_hand_on(Dataset::State& dataset, int file) {
   const Wait wait;
   Deadline deadline(wait);
   const auto fill = [&](const fs::path& partial) {
-    return copy_file(original, partial / "file", deadline);
+    return copy_file(original, status, partial / "file", deadline);
   };
   const std::scoped_lock lock(dataset.making);
   const Result<fs::path> own = own_directory(dataset);

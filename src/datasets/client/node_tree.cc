@@ -19,16 +19,6 @@ bool is_same_time(const timespec& one, const timespec& other) {
   return one.tv_sec == other.tv_sec && one.tv_nsec == other.tv_nsec;
 }
 
-Result<> copy_contents(const os::Fd& from, const os::Fd& to, const fs::path& path,
-                       Deadline& deadline) {
-  while (const ssize_t count = sendfile(to.get(), from.get(), nullptr, 4 * kMiB)) {
-    if (count < 0 && errno != EINTR) return os::last_error("write " + path.string());
-    if (const auto ended = deadline.check()) return fail(gave_up(*ended, path));
-  }
-  // A network filesystem may report a failed write only when a descriptor is closed.
-  return close(dup(to.get())) == 0 ? Result<>() : os::last_error("write " + path.string());
-}
-
 mode_t mode_for_copy(const struct stat& original) {
   const mode_t for_all = (original.st_mode & S_IXUSR) != 0 ? 0777 : 0666;
   return (original.st_mode & S_IROTH) != 0 ? for_all : for_all & S_IRWXU;
@@ -53,14 +43,6 @@ class DiskConfirmation {
   os::Fd first_of_rest_;  // It hears of all errors since it was opened.
 };
 
-Result<> check_finished(const os::Fd& file, const struct stat& before, const std::string& name) {
-  struct stat after{};
-  if (is_finished_file(before) && fstat(file.get(), &after) == 0 && is_finished_file(after))
-    return {};
-  return fail(ErrorCode::kSystem,
-              "something changed " + name + " in /dev/shm while it was in use: try again");
-}
-
 Result<> finish_copy(const fs::path& path, const struct stat& original, NodeTree::Modes modes) {
   const std::array times{original.st_atim, original.st_mtim};
   if (modes == NodeTree::Modes::kReadOnly) chmod(path.c_str(), mode_for_copy(original) & 0555);
@@ -68,21 +50,39 @@ Result<> finish_copy(const fs::path& path, const struct stat& original, NodeTree
   return os::last_error("set the time of " + path.string());
 }
 
+Result<> copy_contents(const os::Fd& from, const struct stat& before, const fs::path& to,
+                       NodeTree::Modes modes, DiskConfirmation& disk, Deadline& deadline) {
+  os::Fd file(open(to.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, mode_for_copy(before)));
+  if (!file) return os::last_error("make " + to.string());
+  while (const ssize_t count = sendfile(file.get(), from.get(), nullptr, 4 * kMiB)) {
+    if (count < 0 && errno != EINTR) return os::last_error("write " + to.string());
+    if (Result<> in_time = check_deadline(deadline, to); !in_time) return in_time;
+  }
+  // A network filesystem may report a failed write only when a descriptor is closed.
+  if (close(dup(file.get())) != 0) return os::last_error("write " + to.string());
+  if (Result<> finished = finish_copy(to, before, modes); !finished) return finished;
+  return disk.add(std::move(file)) ? Result<>() : os::last_error("write " + to.string());
+}
+
+// `before` is its status when it was opened.
+Result<> copy_finished_file(const os::Fd& from, const struct stat& before, const fs::path& to,
+                            NodeTree::Modes modes, DiskConfirmation& disk, Deadline& deadline) {
+  if (auto copied = copy_contents(from, before, to, modes, disk, deadline); !copied) return copied;
+  struct stat after{};
+  if (is_finished_file(before) && fstat(from.get(), &after) == 0 && is_finished_file(after))
+    return {};
+  return changed_in_memory(to.filename());
+}
+
 Result<> copy_from_desk(const os::DeskClient& desk, const fs::path& from, const fs::path& to,
                         Deadline& deadline, DiskConfirmation& disk) {
   const std::optional<os::DeskClient::Entry> entry = desk.read(from);
   if (const auto ended = deadline.check()) return fail(gave_up(*ended, to));
   if (!entry) return os::last_error("get " + from.filename().string() + " from the node");
-  if (entry->file) {
-    os::Fd file(open(to.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600));
-    if (!file) return os::last_error("make " + to.string());
-    if (auto copied = copy_contents(entry->file, file, to, deadline); !copied) return copied;
-    if (!disk.add(std::move(file))) return os::last_error("write " + to.string());
-    if (auto sound = check_finished(entry->file, entry->status, from.filename()); !sound)
-      return sound;
-  } else if (mkdir(to.c_str(), 0700) != 0) {
-    return os::last_error("make " + to.string());
-  }
+  if (entry->file)
+    return copy_finished_file(entry->file, entry->status, to, NodeTree::Modes::kReadOnly, disk,
+                              deadline);
+  if (mkdir(to.c_str(), 0700) != 0) return os::last_error("make " + to.string());
   for (const std::string& name : entry->names) {
     if (auto copied = copy_from_desk(desk, from / name, to / name, deadline, disk); !copied)
       return copied;
@@ -111,13 +111,15 @@ bool is_finished_file(const struct stat& status) {
   return (status.st_mode & S_IWUSR) == 0 && !is_same_time(status.st_mtim, status.st_ctim);
 }
 
-Result<> copy_file(const os::Fd& original, const fs::path& to, Deadline& deadline) {
-  struct stat status{};
-  os::Fd file(open(to.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600));
-  if (!file || fstat(original.get(), &status) != 0) return os::last_error("make " + to.string());
-  if (auto copied = copy_contents(original, file, to, deadline); !copied) return copied;
-  if (!DiskConfirmation().add(std::move(file))) return os::last_error("write " + to.string());
-  return finish_copy(to, status, NodeTree::Modes::kReadOnly);
+tl::unexpected<Error> changed_in_memory(const std::string& name) {
+  return fail(ErrorCode::kSystem,
+              "something changed " + name + " in /dev/shm while it was in use: try again");
+}
+
+Result<> copy_file(const os::Fd& original, const struct stat& status, const fs::path& to,
+                   Deadline& deadline) {
+  DiskConfirmation disk;
+  return copy_contents(original, status, to, NodeTree::Modes::kReadOnly, disk, deadline);
 }
 
 NodeTree::NodeTree(const Dataset::State& dataset) : dataset_(dataset) {
@@ -189,14 +191,8 @@ Result<> NodeTree::copy(const fs::path& to, Modes modes, Deadline& deadline) {
       directories.emplace_back(copy, status);
       continue;
     }
-    os::Fd file(open(copy.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, mode_for_copy(status)));
-    if (!file) return os::last_error("make " + copy.string());
-    Result<> copied = copy_contents(original, file, copy, deadline).and_then([&] {
-      return finish_copy(copy, status, modes);
-    });
-    if (!copied) return copied;
-    if (!disk.add(std::move(file))) return os::last_error("write " + copy.string());
-    if (auto sound = check_finished(original, status, path); !sound) return sound;
+    if (auto done = copy_finished_file(original, status, copy, modes, disk, deadline); !done)
+      return done;
   }
   for (const auto& [copy, status] : std::views::reverse(directories)) {
     if (auto finished = finish_copy(copy, status, modes); !finished) return finished;

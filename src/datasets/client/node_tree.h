@@ -16,9 +16,11 @@ namespace plasmid {
 // Whether a put's file is as the node left it. It is writable while the node makes it again, and a
 // write gives it the time of its last change.
 bool is_finished_file(const struct stat& status);
+tl::unexpected<Error> changed_in_memory(const std::string& name);  // If it is not.
 
 // Copies one open file of a tree to a new place, with its times and no write bits.
-Result<> copy_file(const os::Fd& original, const std::filesystem::path& to, Deadline& deadline);
+Result<> copy_file(const os::Fd& original, const struct stat& status,
+                   const std::filesystem::path& to, Deadline& deadline);
 
 // For a put, if this process has another /dev/shm: copies the node's tree into $TMPDIR, and locks
 // that instead.
