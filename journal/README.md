@@ -87,6 +87,7 @@ Now [a small catalog](catalog.md) records the members, the jobs and what they sa
 | [A key exists while its object is not freed, and its own bytes save it again](keys.md) | Stands |
 | [The C interface is a thin shell over the C++ client, with refs as values](c-interface.md) | Stands |
 | [On Kubernetes, the node and its workers share one directory as their `/dev/shm`](kubernetes.md) | Stands |
+| [Through fsspec a key is a file, and only an absent key is an absent file](fsspec.md) | Stands |
 | [A save replaces its manifest last, and a load detaches its job last](saves.md) | Stands |
 | [A node answers for the cluster only once it has caught up, and no view ends a job](catching-up.md) | Partly: [the catalog](members-in-the-catalog.md) has replaced founding |
 | [A congested node gets no further connections](congestion.md) | Stands |

@@ -17,7 +17,7 @@ A review had found that Debian's libcurl 7.88 signs correctly only if the caller
 Replies are parsed by Boost's property tree, which the build already has.
 
 ## The decision
-- A bucket is one more `DatasetSource`, beside a directory. So ranges land straight in the node's files, with no disk between. A snapshot of a bucket now needs only a key and a check for changes.
+- A bucket is one more `DatasetSource`, beside a directory. So ranges land straight in the node's files, with no disk between.
 - Each range names the listed ETag in `If-Match`, and its answer's ETag and range are compared too, since a server may ignore either header. A second listing shows that the objects were all there together.
 - Sixteen connections move ranges and parts of 16 MiB. A reply of 200 whose body is an error counts as that error.
 - The body is not signed or summed. libsodium's SHA-256 has no use of the processor's instructions for it, and would be the bottleneck. That was not measured.
@@ -34,6 +34,20 @@ Against SeaweedFS 4.18 on loopback, with rclone 1.73's defaults. Server, node an
 
 The aim was 0.8 of rclone's rate. A large download has 0.79 to 0.95 of it, with Python's start and the node's hash included. The uploads are not a fair race: rclone sums each part with MD5, and uses four connections.
 SeaweedFS also checked the signatures of keys with spaces, `+`, `%` and a new line, and served HTTPS. The faults were tried only against moto.
+
+## Snapshots of buckets and of keys
+A snapshot of a bucket is a path's dataset whose key is a digest of the listing. So the keeper, the swarm and eviction needed no change, and the node still knows nothing of S3. A job's keys are read through the same three calls as a bucket, with the ref for an ETag.
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| A caller who cannot share the node's copy, such as root | A private copy of the node's | To download its own: 500 such callers would read the bucket 500 times |
+| A change of the source while the command runs | Nothing. The snapshot is of one moment | To fail the command, as for a directory. That protects engines which compare times. Here credentials may have expired by then, and tasks add keys under a prefix all the time |
+| How keys are read | In ranges | Whole: each object would need its room twice, and would stay as cache |
+| `--input` from keys | Still a private copy | A snapshot: each step's input would stay in `plasmid ls` after its job |
+
+With 500 nodes on one machine asking SeaweedFS at once for three files of 4,000,500 bytes in all, the server got three requests for ranges, and sent 4,657,274 bytes. The rest was 500 listings, which was all that it sent in a second round. After a change, it was three ranges again.
+
+`examples/cohort.py` gives the records of bcftools alone, but for an indel's `BQBZ` just after a region's start. We first blamed too small a margin of reads. bcftools 1.16 gives the same difference with `-t` alone.
 
 ## Wrong guesses
 - We first opened the node's file for each piece that libcurl gave. Pieces have 16 KiB at most, whatever the size of its buffer, and in a pod each open is a round trip to the node. A range now opens its file once.

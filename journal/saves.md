@@ -6,14 +6,14 @@
 Nothing outlived a cluster, so a lab could not stop one at night. A resumed pipeline skips each step whose key exists, so a job that is half there would give wrong results with no error.
 
 ## The design
-A save is a library over `refs`, `keys` and `get`. It writes packs of up to 128 MiB under a random name, then the manifest, and then removes the packs that the earlier manifest named.
+A save is a library over `refs`, `keys` and `get`. It writes packs of up to 128 MiB under random names, then the manifest, and then removes the files of earlier saves.
 A load scatters each pack, compares each new ref's checksum with the manifest's, and only then writes the keys. So the bytes are hashed once, by the put.
 
 These were decided on paper, and not raced.
 
 | Question | Chosen | Rejected, and why |
 |---|---|---|
-| Which packs a save removes | Those of the manifest that it found at its start | All that its own manifest does not name: a second save under way would lose its packs, and then write a manifest without them |
+| Which packs a save removes | Saves at a place are numbered, and it removes all files but those of its own number and the next | All that its own manifest does not name: a second save under way would lose its packs. Only the last manifest's, as at first: a killed save's stayed for ever |
 | A failed write of the manifest | The new packs stay | To remove them: S3 may have stored the manifest though the answer was lost |
 | A job that ends during its save | The catalog is asked again before the manifest is written | To trust the gets: they say "freed", as for any object that a user frees meanwhile, and an empty save would replace a good one |
 | How a load hides its job | An ordinary job of the loader's, which one request labels and detaches | A detached job that is ended on failure: `kill -9` leaves half a job under the real label. A hidden job: nobody could end one whose node has died |
@@ -22,7 +22,33 @@ These were decided on paper, and not raced.
 
 Nodes that met the job during its load still have it as driven. They ask the catalog again before they drop an orphan, and then learn better.
 
+## Parts
+One client moves at most its own link's rate, so 500 stores of 100 GB would take half a day. A launcher can start a command on each machine, but may start them at any time, in any order, and twice.
+The rule that we wanted is the one that launchers already keep: **the work is done once each part has exited with 0.**
+
+| A save's parts could | Why, or why not |
+|---|---|
+| Wait for one another | A loop, or an array job with a limit, would hang |
+| Name the save by a digest of the job's listing, and commit when all its packs are there | One put between two parts gives two digests. Every part exits with 0, and nothing is saved |
+| Share the first part's plan through the catalog | After a failed night, the next would finish the old plan, and save yesterday's job |
+| **Each leave a record of its packs. Whoever finds all the records writes what they lack of its own listing** | Objects never change, so an old record is never wrong, only incomplete. The cluster keeps no state |
+
+The price is that a pack may have objects which have been freed since, so the manifest can mark bytes as unused. And each part lists the whole job, which suits tens of parts better than hundreds.
+
+A load's parts need one job. Making it and then electing one of several namesakes needs a lock, which a dead node would hold for ever. So the catalog finds or makes it in one step, as it does a shuffle.
+The parts report through a shuffle of N producers, which already has first-attempt-wins. One key then elects the last. Without that, a second finisher could still be freeing objects without keys after the job's users had begun to put some.
+
+## Against a real server
+`tools/real_s3.py` runs SeaweedFS 4.18 and four nodes in a network namespace, with 10,000 uneven objects, and compares every object after each load.
+On three cores of a machine at a load of 70, 0.8 GB was saved in 7 to 10 s and loaded in 5 to 11, while rclone took 9 to 11 s up and 3 to 5 s down.
+
+Under faults, a relay resets a connection in place of one answer in ten, and about once in 200 MB. It also kills a part at random, and kills the server between a save and its load. Every load had the right bytes, and no job was left over.
+
+## Wrong guesses
+- We expected a lost answer to the end of a multipart upload to fail the save, since its repeat names an upload that has gone. It did not on SeaweedFS.
+- Progress showed what the node had received, which was nothing for as long as the packs were local.
+
 ## What is not done
-- One client moves all the bytes, and a load does not read ahead. Several machines cannot yet share a save or a load.
-- A load holds one pack in the caller's memory, and an object larger than a pack is one by itself.
-- Nothing removes the packs of a save that was killed.
+- A load does not read ahead. It holds one pack in the caller's memory, and an object larger than a pack is one by itself.
+- A part of a load that runs after the end cannot be told from the first part of another load, so it leaves a `loading` job.
+- A save looks at the manifest just before it replaces it. If it is paused between the two while two other saves at that place run one after the other, it writes a manifest whose packs have gone. A conditional write would close that on S3, but not on NFS.

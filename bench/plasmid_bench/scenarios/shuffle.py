@@ -94,7 +94,7 @@ def run(options: Namespace) -> dict[str, object]:
             progress(f"{system}: {figures}")
             runs[system].append(figures)
     results: dict[str, dict] = {system: summarize(figures) for system, figures in runs.items()}
-    names = ("seconds", "producers_moved", "producers_lost")
+    names = ("seconds", "producers_moved", "producers_lost", "lost_of_survivors")
     print_table(
         f"{options.nodes} nodes at {describe_rate(options.rate)}; every row was checked",
         [
@@ -163,7 +163,8 @@ def _on_plasmid(
             shuffle = store.shuffle(job, "by-key", table.blocks, table.blocks, nodes=cluster.names)
         ask_all(workers, "learn", shuffle)
         writes, reads = (_deal(range(table.blocks), workers) for _ in range(2))
-        figures = {"producers_moved": 0.0, "producers_lost": 0.0}
+        figures = {"producers_moved": 0.0, "producers_lost": 0.0, "lost_of_survivors": 0.0}
+        victims: Any = ()
         if system == "plasmid-killed":  # A random tenth go once half the producers have written.
             ask_each({w: own[: len(own) // 2] for w, own in writes.items()}, "write")
             writes = {w: own[len(own) // 2 :] for w, own in writes.items()}
@@ -175,9 +176,6 @@ def _on_plasmid(
             for victim in victims:
                 network.cut(victim)
             workers = [worker for worker in workers if worker not in dead]
-            figures["producers_on_victims"] = sum(
-                n % count % nodes in victims for n in range(table.blocks)
-            )
             figures["producers_moved"] = sum(len(writes[worker]) for worker in dead)
             for tasks in (writes, reads):
                 for worker, more in _deal([n for w in dead for n in tasks.pop(w)], workers).items():
@@ -187,7 +185,9 @@ def _on_plasmid(
             left, lost = zip(*ask_each(reads, "read"), strict=True)
             reads = dict(zip(reads, left, strict=True))
             writes = _deal({*itertools.chain(*lost)}, workers)
-            figures["producers_lost"] += sum(map(len, writes.values()))
+            for number in itertools.chain(*writes.values()):
+                figures["producers_lost"] += 1
+                figures["lost_of_survivors"] += number % count % nodes not in victims
         figures["seconds"] = time.monotonic() - began
         parts = list(itertools.chain(*ask_all(workers, "summaries")))
     network.heal_all()

@@ -58,6 +58,8 @@ def put_under_keys(store: Store, job: Job, outputs: list[tuple[str, str]], copie
 
 def _files_of(key: str, path: str) -> Iterator[tuple[str, str]]:
     if not stat.S_ISDIR(os.stat(path).st_mode):  # A loop of links ends here.
+        if key.encode(errors="replace").decode() != key:
+            raise InvalidArgument(f"{path!r} cannot have a key, since its name is not UTF-8")
         yield key, path
         return
     for name in sorted(os.listdir(path)):

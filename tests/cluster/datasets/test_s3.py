@@ -162,6 +162,24 @@ def test_many_nodes_read_a_snapshots_bytes_from_the_bucket_once(bucket, start_cl
     assert read_everywhere() == {"B"}
 
 
+def test_another_node_reads_the_bucket_if_the_first_is_killed_half_way(bucket, start_cluster):
+    first, second = start_cluster(2, timeout="1m").nodes
+    bucket.fill({"large": LARGE})
+    bucket.fail("GET large hang 1")
+    words = "run", "-s", "R=s3://lab/large", "--", "cmp", "{R}", "objects/0"
+
+    def start(node):
+        environment = bucket.environment | {"PLASMID_SOCKET": node.socket}
+        return running(*bucket.words(*words), env=environment, cwd=bucket.home)
+
+    with start(first) as stalled:
+        wait_until(lambda: len(bucket.requests()) == 1 + 3, "it has stalled")
+        with start(second) as waiting:
+            wait_until(lambda: len(bucket.requests()) > 1 + 3, "the second has looked")
+            first.kill()
+            assert (waiting.wait(), stalled.wait()) == (0, 125)
+
+
 def test_an_object_is_a_file_for_a_command_and_keys_are_uploaded(bucket, here):
     bucket.fill({"reads/s7.fq": b"GATTACA"})
     bucket.fail("GET s7.fq denied 1")

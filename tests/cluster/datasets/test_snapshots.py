@@ -87,6 +87,13 @@ def test_an_input_is_given_as_it_is_and_may_be_written(site):
     assert site.stat("datasets") == 0
 
 
+def test_keys_are_a_snapshot_for_every_kind_of_user(any_site):
+    any_site.output("mkdir -p s7/deep; cp ref/genome.fa s7/deep; plasmid jobs --new lab")
+    any_site.output("plasmid run --job lab -o s7=s7 --names saved -- true")
+    any_site.output("plasmid run -s R=plasmid://lab/s7 -- diff -r s7 {R}")
+    assert any_site.stat("datasets") == 1
+
+
 @pytest.mark.parametrize(
     ("options", "status", "said"),
     [

@@ -4,9 +4,10 @@ import json
 
 import pytest
 
-from plasmid import InvalidArgument, datasets
+from faults import TIMEOUT
+from plasmid import InvalidArgument, ObjectLost, datasets
 from sites import sharing_options
-from support import MIB, PROGRAM, contents_of, pattern, run, write_tree
+from support import MIB, PROGRAM, contents_of, pattern, run, wait_until, with_own_shm, write_tree
 
 TREE = {"a": b"A", "empty": b"", "deep": None, "deep/large": pattern(1, 3 * MIB), "é ü": b"C"}
 
@@ -111,6 +112,23 @@ def test_a_snapshot_of_keys_is_shared_and_follows_them(start_cluster):
     stores[0].put(b"", job=job, key="s7/../escape")
     with pytest.raises(InvalidArgument, match="no file can"):
         datasets.snapshot(stores[1], "plasmid://cohort/s7")
+
+
+def test_a_pod_gets_a_private_snapshot_of_keys(cluster, here):
+    here.put(b"GATTACA", job=here.job("cohort"), key="s7/a")
+    words = "--socket", cluster.nodes[1].socket, "-s", "S=plasmid://cohort/s7", "--", "cat", "{S}/a"
+    done = run(*with_own_shm("1m"), PROGRAM, "run", *words)
+    assert (done.returncode, done.stdout) == (0, "GATTACA") and "private copy" in done.stderr
+
+
+def test_a_snapshot_of_a_lost_object_is_refused_and_leaves_nothing(start_cluster):
+    cluster = start_cluster(2, timeout=TIMEOUT)
+    store = cluster.connect(0)
+    store.scatter([b"A", b"C"], cluster.names, job=store.job("cohort", copies=1), keys=["a", "b"])
+    cluster.nodes[1].kill()
+    with pytest.raises(ObjectLost):
+        datasets.snapshot(store, "plasmid://cohort")
+    wait_until(lambda: store.stats()["datasets"] == 0, "its room is free")
 
 
 def test_a_job_is_saved_and_loaded(plasmid, here):

@@ -139,6 +139,29 @@ def test_inputs_that_together_outgrow_the_store_take_turns_in_it(flow):
     assert set(map(flow.read, made)) == {b"tmpfs\n"}
 
 
+def test_the_recipe_leaves_only_cache_in_the_cluster_and_no_temporary_file(
+    flow, scratch, monkeypatch
+):
+    recipe = re.search(
+        r"^import glob.*?(?=^```)", (ROOT / "docs/datasets.md").read_text(), re.M | re.S
+    )[0]
+    flow.add(
+        re.sub("bowtie2.*-S", "cat {{INDEX}}/chr1.vcf >", recipe).replace(
+            "/refs/hg38", str(flow.master)
+        )
+    )
+    (flow.work / "s7.fq").touch()
+    monkeypatch.setenv("TMPDIR", str(scratch))
+    flow.make("s7.sam")
+    store = flow.cluster.connect(0)
+    assert (
+        flow.read("s7.sam") == CALLS["chr1.vcf"]
+        and not list(scratch.glob("*plasmid*"))
+        and store.jobs() == []
+    )
+    assert [(each["name"], each["primaries"]) for each in datasets.ls(store)] == [(None, [])]
+
+
 def test_nothing_stands_in_for_a_put_that_has_not_been_fetched(flow):
     by_function = "resources: size=lambda wildcards, input: os.path.getsize(input[0])"
     command = "echo $(wc -c <{input}) {resources.size} >{output}"
