@@ -31,7 +31,7 @@ CXX_SOURCES = $(shell find $(wildcard include src c python tests bench examples 
 .NOTPARALLEL:
 .PHONY: all help guest pythons demo example docs wheel measure figures lint format clean \
         needs-build needs-docs needs-wheel needs-test \
-        build-tests build-fuzzers check test test-native test-promises test-cluster \
+        build-tests build-next build-fuzzers check test test-native test-promises test-cluster \
         test-fuzz test-sanitized \
         soak soak-sim soak-fuzz soak-faults soak-promises soak-sanitized soak-install
 
@@ -99,7 +99,7 @@ test-promises: NAMED = $(sort $(shell grep -oE 'test_\w+' docs/guarantees.md))
 test-promises: build-tests
 	@$(BIN)/python -m pytest --numprocesses $(TESTS_AT_ONCE) -k 'test_documents $(NAMED:%=or %)'
 
-test-cluster: build-tests wheel
+test-cluster: build-tests build-next wheel
 	$(BIN)/python -m pytest --numprocesses $(TESTS_AT_ONCE)
 
 test-fuzz: build-fuzzers
@@ -165,6 +165,10 @@ needs-test:
 
 build-tests: needs-test all $(BUILD)/configured-tests
 	@cmake --build $(BUILD) --parallel $(JOBS)
+
+# For the test of rolling upgrades, which is skipped without it.
+build-next: needs-test
+	$(BIN)/python tools/next_release.py --jobs $(JOBS)
 
 build-fuzzers: needs-test
 	@test -f build/fuzz/build.ninja || cmake --preset fuzz

@@ -36,6 +36,7 @@ Now [a small catalog](catalog.md) records the members, the jobs and what they sa
 | [No payload moves without a grant from the receiver](grants.md) | Stands, but for [standing credit](thin-exchanges.md#standing-credit) |
 | [Pushes wait in one queue for each destination, and share the link by deficit round robin](push-scheduler.md) | Stands |
 | [Nodes exchange plain structs over one TCP connection, with epoll and cubic](transport.md) | Partly: [probes](failure-detector.md), [the view](membership.md) and [fast links](connections.md) now have connections of their own |
+| [A message's prefix says by how much it has grown, so a release works beside the one before](rolling-upgrades.md) | Stands |
 
 ### Moving bytes
 | Decision | Does it stand? |
@@ -109,6 +110,7 @@ Now [a small catalog](catalog.md) records the members, the jobs and what they sa
 ### Using it
 | Decision | Does it stand? |
 |---|---|
+| [A client connects again at its next call, and repeats nothing](reconnecting.md) | Stands |
 | [A Python value is one object, and `asyncio` waits without a thread for each call](python-values.md) | Stands, but `asyncio` now uses [one completion queue](completion-queue.md) |
 | [Scopes use only what Python documents, and free nothing when in doubt](scopes.md) | Stands |
 | [A task is a plain function, and the driver counts handles](tasks.md) | Stands |

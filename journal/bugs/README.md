@@ -71,6 +71,7 @@ with which an independent review first showed the bug. The [known issues](../../
 - [A drain that was cancelled during a scatter could cost the home its primary](drains-cancelled-drain-cost-a-home-its-primary.md)
 - [After a reboot and a rolling restart, a dead worker's objects failed every drain by hand](drains-rebooted-workers-objects-block-them.md)
 - [A node with an idle worker took 25 s to stop](drains-waited-for-idle-workers.md)
+- [A worker that only watched a stopping node kept it for 25 s](drains-watchers-kept-a-stopping-node.md)
 - [Under systemd a restart could wait 15 minutes, cut containers off, or forget the last life](node-restarts-under-systemd.md)
 
 This has no fix, but now has a command of its own:

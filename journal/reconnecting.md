@@ -1,0 +1,28 @@
+# A client connects again at its next call, and repeats nothing
+
+2027-01-10. **Stands.**
+
+## The problem
+After its node's restart a `Store` raised for ever, so a [rolling upgrade](rolling-upgrades.md) ended every driver. Tasks, Dask, ProxyStore, `plasmid run` and a job's `with` each had code of their own to connect again.
+
+## The options
+None was raced.
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| What connects again? | The `Client` opens a new `Session`, and is a new owner. Views, drafts and streams keep the old one | **The session itself.** Its directory, pins and tags all belong to a store that has gone. That would pay only with a store that outlives its process, which was dropped |
+| When? | At the next call | **In the background.** An idle program would poll for ever, and a call just after the restart would still have to try |
+| What of a call while the node is away? | It raises at once, as before | **Waiting for `--timeout`.** Most nodes that stop are spot machines, and never return |
+| What of a call that was under way? | It raises | **Sending it again.** A put into a job may have been saved on two other nodes. A key makes a repeat safe, and is the caller's choice |
+| Which thread connects? | Each that finds the node gone. The first wins | **One, under a lock.** The others would wait out its timeout, and one that holds the GIL would deadlock with its check for signals |
+| What of the client's jobs? | `ResumeJobs` makes them end with the new connection | **Leaving them.** They would outlast `close()`, and hold their room until `--orphan-time` |
+
+A call must notice the end although the session's thread has not run yet, as after a pause of the whole process. That takes a `poll`, so it looks at most once in 2 ms, and no node restarts faster.
+
+`reconnect=False` remains for two users. Dask must check that the new node encrypts before it sends anything. The fault test and the promise check take a worker for one owner.
+
+## What it costs
+- Each call takes a lock, reads the clock and counts a reference.
+- A program that took `NodeUnreachable` for the sign that its own objects had ended now learns that from `OwnerDied`.
+- `nodes`, `stream` and C++'s `start_` calls have no timeout, so they wait for a node that is still joining, for up to 5 s. In asyncio, `nodes`, `stream` and the start of a shuffle's read or write then hold up the loop.
+- A client that makes no call after the restart never takes its jobs back.
