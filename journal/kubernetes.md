@@ -22,3 +22,4 @@ Workers on one machine see each other's `/dev/shm`. They can already read each o
 ## What was tried
 `test_kubernetes.py` renders the chart, and runs each container in namespaces of its own, with the users, mounts and arguments that the chart gives. It does not try cgroup limits, the hooks' order or the cluster's DNS.
 Once, by hand, a real `kube-apiserver` 1.34 with no machines accepted the chart, with and without etcd, and the manual's pod.
+Also once, Buildah built the Dockerfile on a base from `debootstrap`, and a cluster of two in that image passed an object. So `make wheel` works on a bare Debian 12.
