@@ -15,7 +15,7 @@ None was raced.
 | What of a call while the node is away? | It raises at once, as before | **Waiting for `--timeout`.** Most nodes that stop are spot machines, and never return |
 | What of a call that was under way? | It raises | **Sending it again.** A put into a job may have been saved on two other nodes. A key makes a repeat safe, and is the caller's choice |
 | Which thread connects? | Each that finds the node gone. The first wins | **One, under a lock.** The others would wait out its timeout, and one that holds the GIL would deadlock with its check for signals |
-| What of the client's jobs? | `ResumeJobs` makes them end with the new connection | **Leaving them.** They would outlast `close()`, and hold their room until `--orphan-time` |
+| What of the client's jobs? | They no longer end with it, as in 2.1. `ResumeJobs` keeps them from becoming orphans while it is connected | **Ending them with the new connection** was built, in 805cc561, and freed data. A program for 2.1 closes its old store and goes on with the job in a new one. Any call on the old store just before, even a `Driver`'s background free, would make that `close()` end the job. An independent tester (a model) found this |
 
 A call must notice the end although the session's thread has not run yet, as after a pause of the whole process. That takes a `poll`, so it looks at most once in 2 ms, and no node restarts faster.
 
@@ -25,4 +25,8 @@ A call must notice the end although the session's thread has not run yet, as aft
 - Each call takes a lock, reads the clock and counts a reference.
 - A program that took `NodeUnreachable` for the sign that its own objects had ended now learns that from `OwnerDied`.
 - `nodes`, `stream` and C++'s `start_` calls have no timeout, so they wait for a node that is still joining, for up to 5 s. In asyncio, `nodes`, `stream` and the start of a shuffle's read or write then hold up the loop.
-- A client that makes no call after the restart never takes its jobs back.
+- A job whose driver is killed after a restart of its node stays, until `plasmid jobs --end`. Its copies give way after `--orphan-time`.
+
+## Wrong guesses
+- **That each method of the client connects once.** `put_many` asked for the session twice, `free` without its timeout, and a scatter once for each name. Against a frozen successor each try waited anew.
+- **That `close()` need not know of a call that is connecting.** It waited out its patience.

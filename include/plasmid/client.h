@@ -285,7 +285,7 @@ class ShuffleWriter;
 // when the process exits, or when the node does.
 //
 // Once a node is back at the same socket, the next call connects again, as a new owner. Calls that
-// were under way fail and are not repeated. Views stay valid, and the client keeps its jobs.
+// were under way fail and are not repeated. Views stay valid, and its jobs await end_job().
 //
 // All calls are safe from any thread. In a forked child they fail, and the child must connect anew.
 // A call that takes many inputs returns one result for each, in order.
@@ -447,8 +447,8 @@ class Client {
   // Ends the objects, whoever owns them. Views that were already handed out stay valid.
   // Freeing twice, or after the owner has ended, is not an error. A silent owner is.
   [[nodiscard]] Result<> free(std::span<const Ref> refs, const Wait& wait = {});
-  // free() without blocking.
-  [[nodiscard]] PendingFree start_free(std::span<const Ref> refs);
+  // free() without blocking, but to connect again.
+  [[nodiscard]] PendingFree start_free(std::span<const Ref> refs, const Wait& wait = {});
 
   // The nodes that the owner has recorded as holders.
   [[nodiscard]] Result<std::vector<Address>> locations(const Ref& ref, const Wait& wait = {});

@@ -176,8 +176,13 @@ Result<> Client::stop_node(bool all, const Wait& wait) {
 }
 
 Result<Address> Client::address_of(std::string_view name, const Wait& wait) const {
+  const Time began = os::now();
   const auto session = state_->session(wait);
-  if (session->is_inherited()) return fail(session->check_usable().error());
+  // A caller with many names must not wait for a silent successor of its node once for each.
+  const bool has_waited = os::now() - began > std::chrono::milliseconds(100);
+  if (const Result<> usable = session->check_usable();
+      !usable && (has_waited || session->is_inherited()))
+    return fail(usable.error());
   if (name == session->node()) return session->address();
   Deadline deadline(wait);
   return state_->names.address_of(name, *session->peers(), deadline);
@@ -227,8 +232,8 @@ Result<> PendingFree::wait(const Wait& wait) {
   return failure ? fail(describe(failure, firsts[batch].id)) : Result<>();
 }
 
-PendingFree Client::start_free(std::span<const Ref> refs) {
-  const auto session = state_->session();
+PendingFree Client::start_free(std::span<const Ref> refs, const Wait& wait) {
+  const auto session = state_->session(wait);
   auto pending = std::make_unique<PendingFree::State>(session);
   std::vector<std::pair<const Ref*, Frees::Batch>> batches;
   Map<OwnerId, std::size_t> open_batch;
@@ -258,7 +263,7 @@ PendingFree Client::start_free(std::span<const Ref> refs) {
 }
 
 Result<> Client::free(std::span<const Ref> refs, const Wait& wait) {
-  return start_free(refs).wait(wait);
+  return start_free(refs, wait).wait(wait);
 }
 
 Result<std::string> Client::overview(std::string_view node, const Wait& wait) {

@@ -50,6 +50,9 @@ std::shared_ptr<Session> Client::State::session(const Wait& wait) {
 std::shared_ptr<Session> Client::State::reconnect(const std::shared_ptr<Session>& ended,
                                                   Wait wait) {
   if (wait.timeout) wait.timeout = std::max(*wait.timeout, kLeastWaitToReconnect);
+  wait.interrupted = [this, is_interrupted = std::move(wait.interrupted)] {
+    return !reconnects_ || (is_interrupted && is_interrupted());
+  };
   Deadline deadline(wait);
   deadline.before_sleeping();
   const Result<std::shared_ptr<Session>> opened = Session::open(socket_path_, deadline);

@@ -194,6 +194,7 @@ void Session::close() {
     send();
     hang_up_if_unused();
   }
+  ended_ = closed_error();  // Also if its node had gone before.
   if (!hung_up_ || std::this_thread::get_id() == thread_id_) return;
   // The thread lets go of the store, whose memory the caller may need for a new node.
   changed_.wait(lock, [this] { return has_freed_pages_; });

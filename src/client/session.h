@@ -85,7 +85,7 @@ class Session final : private os::ForkObserver {
 
   // A job that would end with this session keeps it open, as an object does.
   void set_own_job(JobId job, bool lives);
-  // The jobs that would have ended with `earlier`, whose node has restarted, now end with this one.
+  // Keeps in use the jobs that would have ended with `earlier`, whose node has restarted.
   void resume_jobs_of(Session& earlier);
 
   // For Unclaimed, whose address names the put. Taking fails once close() has taken them.

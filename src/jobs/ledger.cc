@@ -39,12 +39,6 @@ catalog::Pending Ledger::make(const wire::JobInfo& job, OnReply then) {
                               });
 }
 
-void Ledger::resume(JobId id, OwnerId creator) {
-  if (!wire::is_made_by_worker(id) || has_ended(id)) return;
-  made_here_.emplace(creator, id);
-  on_use(id);
-}
-
 // If the creator goes before the answer, the job still ends with it.
 catalog::Pending Ledger::detach(JobId id, OwnerId creator, Buffer request, OnReply then) {
   return cluster_.catalog.ask_encoded(

@@ -43,8 +43,6 @@ class Ledger final : private catalog::Follower {
   // These two have the catalog end jobs, whenever it is back.
   void end_later(JobId id) { unended_.insert(id); }
   void end_jobs_of(OwnerId creator);
-  // The job was made before this node's restart, and now ends with `creator`.
-  void resume(JobId id, OwnerId creator);
   bool has_unrecorded() const { return !unended_.empty() || ending_; }
   // The nodes that may know of the jobs in a reply to RecordEnds.
   std::vector<PeerId> watchers_in(const catalog::Reply& reply);

@@ -151,7 +151,7 @@ bool Worker::on_job_request(const wire::Message& message) {
       },
       [&](const wire::MakeJob& make) { return start<jobs::MakeCall>(make.tag, make.job); },
       [&](const wire::In<wire::ResumeJobs>& resume) {
-        for (const JobId job : resume.items) tools_.jobs->ledger().resume(job, id_);
+        for (const JobId job : resume.items) tools_.jobs->ledger().on_use(job, id_);
       },
       [&](const wire::EndJob& end) { return start<jobs::EndCall>(end.tag, end.job); },
       [&](const wire::ListJobs& list) { return start<jobs::ListJobsCall>(list.tag); },

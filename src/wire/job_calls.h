@@ -76,8 +76,8 @@ struct MakeJob {
   JobInfo job;
 };
 
-// Items: jobs that the worker made before its node's restart. From now on they end with this
-// connection. It has no reply.
+// Items: jobs that the worker made before its node's restart. They are no orphans while it is
+// connected, but do not end with it. There is no reply.
 struct ResumeJobs {
   static constexpr std::uint32_t kKind = 249;
   using Item = JobId;

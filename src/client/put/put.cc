@@ -412,8 +412,9 @@ std::vector<Result<Ref>> Client::scatter(std::span<const Bytes> buffers,
 
 std::vector<Result<Ref>> Client::put_many(std::span<const Bytes> buffers,
                                           const PutOptions& options) {
-  return scatter(buffers, std::vector(buffers.size(), state_->session(options.wait)->address()),
-                 options);
+  const auto session = state_->session(options.wait);
+  const std::vector homes(buffers.size(), session->address());
+  return save_objects(*this, session, Sources::each_of(buffers), homes, options);
 }
 
 Result<Ref> Client::put_joined(std::span<const Bytes> parts, const PutOptions& options) {
@@ -422,8 +423,9 @@ Result<Ref> Client::put_joined(std::span<const Bytes> parts, const PutOptions& o
 
 std::vector<Result<Ref>> Client::put_many_joined(std::span<const std::span<const Bytes>> objects,
                                                  const PutOptions& options) {
-  return scatter_joined(
-      objects, std::vector(objects.size(), state_->session(options.wait)->address()), options);
+  const auto session = state_->session(options.wait);
+  const std::vector homes(objects.size(), session->address());
+  return save_objects(*this, session, Sources::each_joined(objects), homes, options);
 }
 
 std::vector<Result<Ref>> Client::scatter_joined(std::span<const std::span<const Bytes>> objects,

@@ -132,3 +132,18 @@ def test_a_driver_that_has_connected_again_keeps_its_job(start_cluster, use):
         assert holder.contains(result)
     time.sleep(3)
     demand_all_room(holder)
+
+
+@pytest.mark.soak
+@pytest.mark.parametrize("connects_again", [True, False])
+def test_an_idle_driver_that_has_connected_again_keeps_its_job(start_cluster, connects_again):
+    cluster = start_cluster(2, store="4MiB", timeout=2, orphan_time=16, full_timeout=2)
+    driver, holder = map(cluster.connect, range(2))
+    result = holder.put(bytes(2 * MIB), job=driver.job("driven", copies=1))
+    cluster.nodes[0].restart()
+    if connects_again:
+        driver.stats()
+    time.sleep(24)
+    with contextlib.suppress(plasmid.StoreFull):
+        holder.put(bytes(3 * MIB))
+    assert holder.contains(result) == connects_again

@@ -133,22 +133,37 @@ def test_restarts_leave_no_descriptor_thread_or_mapping(start_cluster):
     wait_until(lambda: all(map(int.__le__, used(), before)), "all is as before")
 
 
-@pytest.mark.parametrize("end", ["close", "kill"])
-def test_a_job_still_ends_with_its_maker(cluster, there, start_worker, end):
-    script = """
-        store = plasmid.connect(sys.argv[1])
-        store.put(b"x", job=store.job("mine")), store.job("lasting", detached=True)
-        print(); input()
-        print(len(store.jobs())); input()
-        store.close(); input()
-    """
-    maker = start_worker(script, cluster.nodes[0].socket)
-    maker.stdout.readline()
+def test_a_program_may_still_close_its_store_and_go_on_with_its_job_in_another(cluster, here):
+    job = here.job("results")
+    ref = here.put(b"x", job=job)
     cluster.nodes[0].restart()
-    print(file=maker.stdin, flush=True)
-    assert maker.stdout.readline() == "2\n"
-    maker.kill() if end == "kill" else print(file=maker.stdin, flush=True)
-    wait_until(lambda: [job.label for job in there.jobs()] == ["lasting"], "its job has ended")
+    here.jobs()
+    here.close()
+    with cluster.connect(0) as store:
+        wait_until(lambda: store.stats()["workers"] == 1, "the node has seen it close")
+        store.end_job(store.job("later"))  # The catalog records ends in order.
+        assert store.jobs() == [job]
+        assert store.get(ref) == b"x"
+
+
+def test_a_frozen_successor_costs_a_call_its_timeout_and_close_ends_the_wait(
+    cluster, here, background
+):
+    ref, node = here.put(b"x"), cluster.nodes[0]
+    node.restart()
+    with frozen(node):  # Any call that waited for its silence would take ten minutes.
+        for call in (
+            lambda: here.free(ref, timeout=0.1),
+            lambda: here.put_many([b"x"], timeout=0.1),
+            lambda: here.scatter([b"x"] * 3, cluster.names, timeout=0.1),
+        ):
+            with pytest.raises(plasmid.NodeUnreachable, match="the timeout passed"):
+                call()
+        waiting = background(here.stats)
+        wait_until(waiting.running, "the call has begun")
+        here.close()
+        with pytest.raises(plasmid.NodeUnreachable, match="is closed"):
+            waiting.result(PATIENCE_SECONDS)
 
 
 def test_a_store_that_is_closed_or_told_not_to_stays_unconnected(cluster, here):
