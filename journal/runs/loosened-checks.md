@@ -69,3 +69,16 @@ Two checks of the simulator were wrong, and were narrowed. Each has failed fewer
 |---|---|---|
 | No copy of an orphan is left after a shortage of room (seed 18000000939) | The stores only claim to be short, so they take the steward's repairs, which can stay one tick ahead of the drops | No copy is left that was there two ticks before the shortage ended |
 | A get finds any copy that is in reach (17000002446, 17000002916) | The only holder had been retired, and its cut had ended milliseconds before. No view has such a node | A holder that was cut from the reader and the catalog for `--retire-after` has `T/2` to join again |
+
+## Later changes
+Their authors sent most of these to the same tester.
+
+| Change | Verdict |
+|---|---|
+| A save to S3 fails at a part of its second pack, and the refused URL is `gs://` (46c47707) | As strict. The test now proves that the first pack was whole |
+| A list of datasets is timed with `T` = 10 s, and not 4, and is no longer expected to fail (368c2775) | As strict. The limit is still `T`, and the bug took `1.4 T` |
+| The alerts' tests follow the new alerts (8273867f) | As strict |
+| Clients of a restarted node get `OwnerDied` and can put (805cc561) | As strict. The draft still fails, and the views are compared once more |
+| The promise check and the fault test connect with `reconnect=False` | The same as before. So neither covers a client that connects again |
+| A gather spares any node that is scattering (c5c205b4) | As strict, for the new rule |
+| Under a tenth of the batches may have credit on a full link, and not none (915a8e0f) | **Looser,** by design. The bound on that link's queue stays |
