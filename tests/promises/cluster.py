@@ -285,6 +285,8 @@ class Host:
 
     def restart(self):
         """The old workers have kept calling the dead node. They leave once the new node is up."""
+        if self.settings["reconnect"]:
+            return self.start()
         old, self.workers = self.workers, []
         self.start()
         for worker in old:

@@ -67,12 +67,10 @@ class Thing:
     named: int | None = None  # The home that its put asked for.
     seen_gone: float = FOREVER  # When a whole list that lacked it first returned.
     written_off: bool = False  # Somebody has accepted a list that lacked it.
-    touched: list = field(
-        default_factory=list
-    )  # (host, call): that call may have left a copy there.
-    held: list = field(
-        default_factory=list
-    )  # (host, since, known): a recorded copy, seen between those times.
+    # (host, call): that call may have left a copy there.
+    touched: list = field(default_factory=list)
+    # (host, since, known): a recorded copy, seen between those times.
+    held: list = field(default_factory=list)
 
 
 class History:
@@ -297,7 +295,8 @@ class History:
 
     def own_life(self, call) -> Record:
         """The node that the call's connection was made to."""
-        worker = None if call.visit else self.workers.get(call.who)
+        is_anew = call.visit or self.settings.get("reconnect")
+        worker = None if is_anew else self.workers.get(call.who)
         return self.life_at(call.host, worker.t[1] if worker else call.start)
 
     def stops(self, host, start, end) -> list:

@@ -25,6 +25,7 @@ DEFAULTS = {
     "retire_after": 150,  # In timeouts.
     "latecomers": 0,  # So many hosts, from the last, first start during the first storm.
     "stayers": 0.1,  # The chance that a node's workers stay after its SIGTERM.
+    "reconnect": False,  # Workers outlast their nodes. Only for traffic in which they own nothing.
     "brief_visits": False,  # Workers keep no connection to other nodes, which SIGTERM would await.
 }
 
@@ -313,6 +314,12 @@ PROFILES = {
     },
     "keys": {"traffic": KEYS, **RETRIES},
     "shuffles": {"traffic": SHUFFLES, **RETRIES},
+    "reconnects": {
+        **RETRIES,
+        "traffic": KEYS + SHUFFLES,
+        "faults": {"kill_node": 4, "lose_power": 2, "drain": 2, "freeze_node": 1, "cut_host": 1},
+        "reconnect": True,
+    },
     "spilled_keys": {"traffic": KEYS + SHUFFLES, **ONE_RACK, "store": 16 * MIB, "spill": True},
     # No node fails, and the loss of one of the catalog's three machines excuses no error.
     "etcd": {

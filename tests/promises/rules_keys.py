@@ -197,6 +197,10 @@ class KeyRules(Verdict):
                 rival.variant != call.variant for rival in rivals
             )
             self.expect("one_attempt", differs, f"KeyExists for the first pieces of {which}", call)
+        elif (
+            call.error == "ObjectLost" and rivals
+        ):  # A rerun can lose the pieces that it mends with.
+            self.lost_since(call, call, f"the rerun of {which}")
         elif call.error:
             self.write_error(call, call.error)
         else:

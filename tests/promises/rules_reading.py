@@ -325,6 +325,11 @@ class ReadingRules(Verdict):
                     call,
                 )
 
+    def is_suspect(self, call, host) -> bool:
+        """Heirs take over from a founder that is still silent, after as little as T/5."""
+        spans = touching(self.h.silence(call.host, host), call.start, call.end)
+        return any(start <= call.end - self.T / 5 for start, _ in spans)
+
     def locations(self, call):
         h, thing = self.h, self.things[call.objs[0]]
         if call.error == "NodeUnreachable" and not thing.worker:
@@ -348,6 +353,7 @@ class ReadingRules(Verdict):
                 and (
                     any(h.seems_dead(since_put, host, a=a) for a in answering)
                     or h.draining(host, thing.put.start, call.end)
+                    or (thing.job and self.is_suspect(call, host))
                 )
             ]
             if call.start < thing.put.end + self.T:

@@ -27,7 +27,7 @@ class Traffic:
         self.run = json.loads((record / "run.json").read_text())
         self.T, self.name, self.host, self.scratch = self.run["timeout"], name, host, scratch
         self.lines = Lines(record / f"calls-{name}.jsonl")
-        self.store = plasmid.connect(scratch / f"{host}.sock", reconnect=False)
+        self.store = plasmid.connect(scratch / f"{host}.sock", reconnect=self.run["reconnect"])
         self.me = Caller(self.lines, name, host, self.store)
         self.board = Board(scratch / "board")
         self.rng = random.Random(f"{self.run['seed']} {name}")
