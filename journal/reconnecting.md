@@ -19,10 +19,10 @@ None was raced.
 
 A call must notice the end although the session's thread has not run yet, as after a pause of the whole process. That takes a `poll`, so it looks at most once in 2 ms, and no node restarts faster.
 
-`reconnect=False` remains for two users. Dask must check that the new node encrypts before it sends anything. The fault test and the promise check take a worker for one owner.
+`reconnect=False` remains for a few users. Dask must check that the new node encrypts before it sends anything. ProxyStore replaces its store after a fork too, and closes the old one. The fault test and the promise check take a worker for one owner.
 
 ## What it costs
-- Each call takes a lock, reads the clock and counts a reference.
+- Each call takes a lock, reads the clock and counts a reference. That is 182 of the 4,990 instructions of a client's put of 1 KB, by callgrind over 3,000 puts.
 - A program that took `NodeUnreachable` for the sign that its own objects had ended now learns that from `OwnerDied`.
 - `nodes`, `stream` and C++'s `start_` calls have no timeout, so they wait for a node that is still joining, for up to 5 s. In asyncio, `nodes`, `stream` and the start of a shuffle's read or write then hold up the loop.
 - A job whose driver is killed after a restart of its node stays, until `plasmid jobs --end`. Its copies give way after `--orphan-time`.

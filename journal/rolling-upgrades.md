@@ -32,6 +32,11 @@ In one run, 143 of the 226 kinds reached the newer build with the further field,
 | GCC, `-O0` | Over 24 minutes |
 | Clang, `-O0`, with precompiled headers | About 13 minutes |
 
+## The programs of 2.1
+The last upgrade that stops the cluster must not break programs either. The examples and the runnable blocks of the documents at 75cb22ab were run on 3.0, and the old names of calls, options, variables and metrics were compared with the new.
+Of 17 programs, 14 ran unchanged. The other three use `datasets.cover`. Two of them ran after the changelog's step, and the third showed that the step did not say what to do for a single file.
+The recipes for Snakemake, Nextflow, cwltool, Apptainer, Slurm and systemd were not run, but the forms of `plasmid run` that they use were. Of the C++ examples, `reverse.cc` compiles, and `covered.cc` has its step.
+
 ## Wrong guesses
 - **That `-O0` makes a build cheap.** For one folder GCC took 53 s at `-O0` and 52 s at `-O1`, and Clang 33 s. The time goes into parsing headers and instantiating templates.
 - **That a worker's first message changes nothing else.** A draining node counted it as a call, which led to [an older bug](bugs/drains-watchers-kept-a-stopping-node.md).

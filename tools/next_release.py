@@ -221,7 +221,7 @@ def _read_sources() -> dict[str, bytes]:
     return {
         str(file.relative_to(ROOT)): file.read_bytes()
         for file in sorted(files)
-        if file.is_file() and file.suffix not in (".so", ".pyc")
+        if "__pycache__" not in file.parts and file.suffix != ".so" and file.is_file()
     }
 
 

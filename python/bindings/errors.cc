@@ -31,8 +31,9 @@ void put_in(const Failures& failures, const nb::object& results) {
 }  // namespace
 
 nb::object to_exception(const Error& error) {
-  // SystemError is taken, by the interpreter's own faults.
-  const std::string name(error.code == ErrorCode::kSystem ? "SystemFailure" : name_of(error.code));
+  // SystemError is taken, by the interpreter's own faults. A later release's codes end up here too.
+  std::string name(name_of(error.code));
+  if (name == name_of(ErrorCode::kSystem)) name = "SystemFailure";
   // A message may quote bad input, which need not be UTF-8.
   const nb::object message = nb::steal(
       PyUnicode_DecodeUTF8(error.message.data(), std::ssize(error.message), "backslashreplace"));

@@ -61,7 +61,7 @@ class Connector:
         self._options: dict[str, Any] = {"copies": copies, "detached": detached}
         self._directory = Path(directory).expanduser().absolute()
         self._lock = threading.Lock()
-        self._store = plasmid.connect(self._socket)
+        self._store = plasmid.connect(self._socket, reconnect=False)  # See _connected.
         _connectors.add(self)
 
     def __repr__(self) -> str:
@@ -213,7 +213,7 @@ class Connector:
         """Connects anew in a forked child, and if the node has ended since the last call."""
         if (store := self._store)._has_ended():
             # Not under the lock, or threads would wait for a silent node one after another.
-            spare = plasmid.connect(self._socket)
+            spare = plasmid.connect(self._socket, reconnect=False)
             with self._lock:
                 if self._store is store:
                     self._store, spare = spare, store
