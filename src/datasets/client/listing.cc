@@ -48,6 +48,7 @@ Homes homes_by_key(std::span<const Ref> refs) {
 // A put that no member has described may have been freed, or be new, or have moved meanwhile.
 Result<> seek(Session& session, Homes& unseen, InfoByKey& by_key, Deadline& deadline, Time began) {
   constexpr int kMostTries = 2;
+  bool has_asked = false;
   for (int tries = 0; !unseen.empty();) {
     // A silent member may have taken most of the call's one timeout.
     const Time late_at = began + ticks_length(session.timeout(), kGiveUpAfter);
@@ -63,7 +64,8 @@ Result<> seek(Session& session, Homes& unseen, InfoByKey& by_key, Deadline& dead
     if (saved->is_whole())
       std::erase_if(unseen, [&](const auto& entry) { return !unfreed.contains(entry.first); });
     // A broken connection can leave a gap in a hasty list, so only the time limits those tries.
-    const bool is_late = os::now() > late_at;
+    // The first is made in any case, since it may be the catalog that has taken the time.
+    const bool is_late = std::exchange(has_asked, true) && os::now() > late_at;
     if (unseen.empty() || is_late || (!saved->gap && tries++ == kMostTries)) break;
     InfoByKey again;
     Call call(session);
