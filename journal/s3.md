@@ -43,7 +43,8 @@ A snapshot of a bucket is a path's dataset whose key is a digest of the listing.
 | A caller who cannot share the node's copy, such as root | A private copy of the node's | To download its own: 500 such callers would read the bucket 500 times |
 | A change of the source while the command runs | Nothing. The snapshot is of one moment | To fail the command, as for a directory. That protects engines which compare times. Here credentials may have expired by then, and tasks add keys under a prefix all the time |
 | How keys are read | In ranges | Whole: each object would need its room twice, and would stay as cache |
-| `--input` from keys | Still a private copy | A snapshot: each step's input would stay in `plasmid ls` after its job |
+| When a snapshot of keys goes | With its job, whose id begins its key. The node watches that job already | Only when evicted, as at first: `plasmid ls` showed what an ended job had had. With its last user: each task would read the index again |
+| `--input` from keys | Still a private copy | A snapshot: a step's input is read once, and would take the store's room twice |
 
 With 500 nodes on one machine asking SeaweedFS at once for three files of 4,000,500 bytes in all, the server got three requests for ranges, and sent 4,657,274 bytes. The rest was 500 listings, which was all that it sent in a second round. After a change, it was three ranges again.
 

@@ -124,6 +124,7 @@ void Ledger::on_ended(JobId id) {  // NOLINT(misc-no-recursion): a child has no 
   constexpr std::size_t kMostRemembered = 1024;
   if (!wire::is_made_by_worker(id) || !ended_.insert(id).second) return;
   ended_in_order_.push_back(id);
+  ++ends_;
   if (ended_in_order_.size() > kMostRemembered) {
     ended_.erase(ended_in_order_.front());
     ended_in_order_.pop_front();
@@ -140,6 +141,12 @@ void Ledger::on_ended(JobId id) {  // NOLINT(misc-no-recursion): a child has no 
   if (entry.job) made_here_.erase({entry.job->creator, id});
   if (entry.job) children_.erase({entry.job->parent, id});
   ended_shares_.insert(ended_shares_.end(), entry.shares.begin(), entry.shares.end());
+}
+
+std::vector<JobId> Ledger::ended_since(std::uint64_t& seen) const {
+  if (seen == ends_) return {};
+  const std::uint64_t count = std::min(ends_ - std::exchange(seen, ends_), ended_in_order_.size());
+  return {ended_in_order_.end() - static_cast<std::ptrdiff_t>(count), ended_in_order_.end()};
 }
 
 void Ledger::on_catalog_notice(const wire::Message& notice) {

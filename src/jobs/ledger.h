@@ -24,6 +24,8 @@ class Ledger final : private catalog::Follower {
   const wire::JobInfo* living(JobId id) const;
   // Only the latest ends are remembered.
   bool has_ended(JobId id) const { return ended_.contains(id); }
+  // Those that have ended since `seen` had its value, which this brings up to date.
+  std::vector<JobId> ended_since(std::uint64_t& seen) const;
   bool has_living() const { return !jobs_.empty(); }
   // For a new job or share.
   std::uint64_t take_number() { return next_number_++; }
@@ -90,6 +92,7 @@ class Ledger final : private catalog::Follower {
   std::list<catalog::Pending> watches_;
   Set<JobId> ended_;
   std::deque<JobId> ended_in_order_;
+  std::uint64_t ends_ = 0;
   std::vector<OwnerId> ended_shares_;
   std::set<JobId> unended_;
   catalog::Pending ending_;

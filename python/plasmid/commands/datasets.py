@@ -211,11 +211,26 @@ def free(argv: list[str]) -> int:
     parser = node_parser(
         "free", "Removes every copy of datasets that were put, or of objects, whoever owns them."
     )
-    parser.add_argument("names", nargs="+", type=utf8, metavar="NAME", help="or an object's ref")
+    parser.add_argument(
+        "names",
+        nargs="+",
+        type=utf8,
+        metavar="NAME",
+        help="or an object's ref, or plasmid://JOB/KEY",
+    )
     args = parser.parse_args(argv)
 
-    refs = [_parse_ref(text) for text in args.names if not datasets.is_name(text)]
+    urls = [text for text in args.names if text.startswith(keys.SCHEME)]
+    refs = [
+        _parse_ref(it)
+        for it in args.names
+        if not (datasets.is_name(it) or it.startswith(keys.SCHEME))
+    ]
     with plasmid.connect(args.socket) as store:
+        for url in urls:
+            if isinstance(found := keys.find(store, url), dict):
+                raise plasmid.InvalidArgument(f"{url} has keys under it: name each of them")
+            refs.append(found)
         unknown = {name.lower() for name in args.names if seems_mistyped(name)}
         if unknown:
             unknown -= {listed["name"] for listed in datasets.ls(store)}

@@ -198,7 +198,7 @@ Result<bool> Loader::report(const Shuffle& tally) {
   const Wait wait = deadline_.left();
   shuffles::Steps steps(client_, tally, wait);
   const ShufflePiece piece{0, std::as_bytes(std::span(loaded_))};
-  const Result<bool> won = client_.write_shuffle(tally, part_.number, std::span(&piece, 1), wait);
+  Result<bool> won = client_.write_shuffle(tally, part_.number, std::span(&piece, 1), wait);
   if (!won) return won;
   const Result<> all = steps.await_producers({});
   if (!all)

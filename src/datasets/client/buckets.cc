@@ -121,7 +121,9 @@ wire::DatasetKey BucketSource::key() const {
     digest.add(object.key);
     digest.add(fmt::format("{} {} {}", object.size, object.modified_ns, object.etag));
   }
-  return digest.key();
+  wire::DatasetKey key = digest.key();  // See datasets::job_in().
+  if (job_) copy_bytes(bytes_of(job_->id), std::as_writable_bytes(std::span(key.digest)));
+  return key;
 }
 
 Result<std::vector<s3::Object>> BucketSource::list(s3::Readable& bucket) const {
@@ -146,7 +148,8 @@ Result<std::vector<s3::Object>> BucketSource::list(s3::Readable& bucket) const {
               fmt::format("{} is larger than the store's {}", manifest_.label, format_size(room_)));
 }
 
-// A key that ends with a slash stands for a directory, which has the time of the newest in it.
+// A key that ends with a slash stands for a directory, which has the time of the newest in it. Any
+// of a job's files may be a program.
 Result<> BucketSource::make_manifest() {
   using Kind = wire::Manifest::Kind;
   const std::string prefix = as_prefix(url_.key);
@@ -159,11 +162,12 @@ Result<> BucketSource::make_manifest() {
     for (std::size_t at = 0, level = 0; at < path.size(); ++level) {
       const std::size_t end = std::min(path.find('/', at), path.size());
       const bool is_file = end == path.size();
-      wire::Manifest::Entry entry{.name = path.substr(at, end - at),
-                                  .parent = number,
-                                  .kind = is_file ? Kind::kFile : Kind::kDirectory,
-                                  .mode = static_cast<std::uint16_t>(is_file ? 0444 : 0555),
-                                  .size = is_file ? object.size : 0};
+      wire::Manifest::Entry entry{
+          .name = path.substr(at, end - at),
+          .parent = number,
+          .kind = is_file ? Kind::kFile : Kind::kDirectory,
+          .mode = static_cast<std::uint16_t>(is_file && !job_ ? 0444 : 0555),
+          .size = is_file ? object.size : 0};
       const auto [known, is_new] =
           numbers.try_emplace({number, entry.name}, manifest_.entries.size());
       if (!can_be_named(entry.name) || level >= wire::kMostLevels ||

@@ -4,6 +4,7 @@
 
 #include <ranges>
 
+#include "jobs/jobs.h"
 #include "ownership/holder/shares.h"
 #include "requests/store_full.h"
 
@@ -315,6 +316,16 @@ void Datasets::follow_store() {
   }
 }
 
+void Datasets::follow_jobs() {
+  for (const JobId job : site_.core().tools().jobs->ledger().ended_since(ends_seen_)) {
+    Key first;
+    copy_bytes(bytes_of(job), std::as_writable_bytes(std::span(first.digest)));
+    for (auto next = datasets_.lower_bound(first);
+         next != datasets_.end() && job_in(next->first) == job; ++next)
+      changed_.insert(next->first);
+  }
+}
+
 // Admission asks again when a slice has come back.
 void Datasets::evict() {
   const std::uint64_t wanted = std::exchange(bytes_to_reclaim_, 0);
@@ -347,6 +358,7 @@ bool Datasets::flush() {
   const bool is_beat_due = site_.now() >= next_beat_;
   if (is_beat_due) beat();
   follow_store();
+  follow_jobs();
   if (site_.now() >= next_slice_) visit_slice();
   if (bytes_to_reclaim_ > 0) evict();
   spill();

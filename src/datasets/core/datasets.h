@@ -39,6 +39,7 @@ class Datasets final : public Layer, private Reclaimer, private ImageMaker {
   bool reclaim(std::uint64_t bytes, std::uint64_t least) override;
   bool may_have_last_copies() const override { return ledger_.totals().cached_puts > 0; }
   void follow_store();
+  void follow_jobs();
   void evict();
   void spill();
 
@@ -94,6 +95,7 @@ class Datasets final : public Layer, private Reclaimer, private ImageMaker {
   Time clears_headroom_at_ = Time::min();
   std::uint64_t bytes_to_reclaim_ = 0;
   std::uint64_t read_bytes_ = 0;
+  std::uint64_t ends_seen_ = 0;  // Of jobs.
 };
 
 }  // namespace plasmid::datasets

@@ -1,5 +1,7 @@
 #include "datasets/core/path_dataset.h"
 
+#include "jobs/jobs.h"
+
 namespace plasmid::datasets {
 namespace {
 
@@ -39,7 +41,8 @@ void PathDataset::advance() {
     drop_failed_image();
     search_ = {};
   }
-  if (is_damaged()) drop_image();
+  has_job_ended_ = has_job_ended_ || site_.core().tools().jobs->ledger().has_ended(job_in(key_));
+  if (is_damaged() || (has_job_ended_ && !is_in_use())) drop_image();
   if (is_whole()) {
     search_ = {};
     serve_waiters();

@@ -14,6 +14,10 @@
 
 namespace plasmid::datasets {
 
+// The key of a snapshot of a job's keys begins with that job's id, so that it can end with the job.
+// Its node watches the job, since a worker there has listed the keys.
+inline JobId job_in(const Key& key) { return load<JobId>(bytes_of(key.digest)); }
+
 class PathDataset final : public Dataset {
  public:
   using Dataset::Dataset;
@@ -64,6 +68,7 @@ class PathDataset final : public Dataset {
   void watch_keeper();
 
   Search search_;
+  bool has_job_ended_ = false;
   std::optional<Address> keeper_;
   Status reported_{.key = key_};
   std::uint32_t turn_ = 0;

@@ -70,6 +70,7 @@ def test_pandas_and_arrow_fetch_only_the_columns_and_rows_that_they_need(fs, els
         group, moved = received_by(there, lambda: pq.ParquetFile(file).read_row_group(2, ["c3"]))
     assert group["c3"].to_pylist() == list(frame["c3"][50_000:75_000]) and moved < 400_000
     assert pyarrow.dataset.dataset("cohort/calls", filesystem=fs).count_rows() == len(frame)
+    assert pq.read_table(f"fsspec+{url}", columns=["c0"]).num_rows == len(frame)
     frame[:999].to_csv("plasmid://cohort/few.csv.gz", index=False)
     assert np.allclose(pd.read_csv("plasmid://cohort/few.csv.gz"), frame[:999])
 

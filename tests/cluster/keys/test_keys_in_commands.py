@@ -52,6 +52,12 @@ def test_outputs_are_saved_under_keys_and_are_later_steps_inputs(plasmid, here, 
     inputs = "-i", "IN=plasmid://cohort/s7/reads.txt", "-s", "DIR=plasmid://cohort/s7/tree/"
     assert plasmid("run", *inputs, "--", "cat", "{IN}", "{DIR}/a") == "GATTACAA"
     assert json.loads(plasmid("ls", "--json", "plasmid://cohort/t")) == []
+    assert "name each" in plasmid(
+        "free", "plasmid://cohort/s7/tree/a", "plasmid://cohort/s7", status=1
+    )
+    plasmid("free", "plasmid://cohort/s7/reads.txt")
+    plasmid(*step, "true")
+    assert plasmid("get", "plasmid://cohort/s7/reads.txt") == "other" and len(here.keys(job)) == 5
 
 
 def test_a_run_that_cannot_save_one_output_saves_none(plasmid, here):
@@ -112,6 +118,21 @@ def test_a_snapshot_of_keys_is_shared_and_follows_them(start_cluster):
     stores[0].put(b"", job=job, key="s7/../escape")
     with pytest.raises(InvalidArgument, match="no file can"):
         datasets.snapshot(stores[1], "plasmid://cohort/s7")
+
+
+def test_a_snapshot_of_keys_ends_with_its_job_once_nothing_uses_it(start_cluster):
+    cluster = start_cluster(3, timeout="10m", **sharing_options())
+    stores = [cluster.connect(node) for node in range(3)]
+    job, other = (stores[0].job(label, copies=1, detached=True) for label in ("cohort", "other"))
+    for each in (job, other):
+        stores[0].put(b"#!/bin/sh\nprintf GATTACA", job=each, key="bin/tool")
+        datasets.snapshot(stores[1], f"plasmid://{each.label}/bin").close()
+    with datasets.snapshot(stores[2], "plasmid://cohort/bin") as path:
+        stores[0].end_job(job)
+        wait_until(lambda: stores[1].stats()["datasets"] == 1, "the unused copy has gone")
+        assert run("sh", path / "tool").stdout == "GATTACA" and (path / "tool").stat().st_mode & 1
+    wait_until(lambda: stores[2].stats()["datasets"] == 0, "the other has gone")
+    assert [each["path"] for each in datasets.ls(stores[0])] == ["plasmid://other/bin"]
 
 
 def test_a_pod_gets_a_private_snapshot_of_keys(cluster, here):
