@@ -24,7 +24,8 @@ A call must notice the end although the session's thread has not run yet, as aft
 ## What it costs
 - Each call takes a lock, reads the clock and counts a reference. That is 182 of the 4,990 instructions of a client's put of 1 KB, by callgrind over 3,000 puts.
 - A program that took `NodeUnreachable` for the sign that its own objects had ended now learns that from `OwnerDied`.
-- `nodes`, `stream` and C++'s `start_` calls have no timeout, so they wait for a node that is still joining, for up to 5 s. In asyncio, `nodes`, `stream` and the start of a shuffle's read or write then hold up the loop.
+- C++'s `start_get`, `start_locations` and the `start_` calls of puts take no `Wait`, so after a restart they block until the new node has answered, as `connect` does.
+- asyncio's `nodes` is no coroutine. It holds up the loop for up to 0.2 s to connect again, and then gives the members that it last heard of.
 - A job whose driver is killed after a restart of its node stays, until `plasmid jobs --end`. Its copies give way after `--orphan-time`.
 
 ## Wrong guesses

@@ -293,8 +293,7 @@ class Client {
  public:
   struct State;
   // Connects to the node on this machine, by the path of its --socket. A silent node gives
-  // kNodeUnreachable within its --timeout, but not before 10 s. Without `reconnects`, the client
-  // ends with that node's process.
+  // kNodeUnreachable within its --timeout, but not before 10 s. See above for `reconnects`.
   [[nodiscard]] static Result<Client> connect(const std::string& socket_path, const Wait& wait = {},
                                               bool reconnects = true);
   Client(Client&&) noexcept;
@@ -374,7 +373,8 @@ class Client {
   // get_many() without blocking, so that one thread can have many under way.
   [[nodiscard]] Result<PendingGet> start_get(std::span<const Ref> refs, bool verify = true);
   // For more than fits in the store at once. Each ref comes once for each time that it is named.
-  [[nodiscard]] Result<Stream> stream(std::span<const Ref> refs, bool verify = true);
+  [[nodiscard]] Result<Stream> stream(std::span<const Ref> refs, bool verify = true,
+                                      const Wait& to_reconnect = {});
 
   // A new object, owned by this client, that shares the bytes of `ref` on this node. It is fetched
   // if it is not here. Either object can be freed, or lose its owner, without harm to the other.

@@ -73,9 +73,9 @@ class Store {
   bool is_closed() const { return closed_; }
   Client& client() const { return *client_; }
   const std::string& node() const { return client_->node(); }
-  std::vector<std::string> nodes(bool all) const {
+  std::vector<std::string> nodes(Timeout timeout, bool all) const {
     return unwrap(blocking(
-        {},
+        timeout,
         [&](const Wait& wait) {
           return Result<std::vector<std::string>>(client_->nodes(all, wait));
         },
@@ -172,10 +172,11 @@ class Store {
   }
 
   nb::object stream(nb::handle objects, Timeout timeout, bool verify) {
-    to_wait(timeout);  // A bad timeout is reported here, not at the first step.
     const std::vector<Ref> refs = to_refs(objects);
     return to_iterator(
-        unwrap(blocking({}, [&](const Wait&) { return client_->stream(refs, verify); })), timeout);
+        unwrap(blocking(timeout,
+                        [&](const Wait& wait) { return client_->stream(refs, verify, wait); })),
+        timeout);
   }
 
   Ref adopt(nb::handle object, Timeout timeout, nb::handle into) {
@@ -445,7 +446,7 @@ void bind_store(nb::module_& module) {
       .def(nb::init<const std::string&, Timeout, bool>(), "socket_path"_a, timeout_argument(),
            nb::kw_only(), "reconnect"_a = true)
       .def_prop_ro("node", &Store::node, "'HOST:PORT', the name that others use for this node.")
-      .def("nodes", &Store::nodes, nb::kw_only(), "all"_a = false,
+      .def("nodes", &Store::nodes, timeout_argument(), nb::kw_only(), "all"_a = false,
            "The members that are up. With `all`, also those that are down or draining.")
       .def("remove_node", &Store::remove_node, "node"_a, timeout_argument(), nb::kw_only(),
            "force"_a = false,

@@ -365,7 +365,7 @@ class Store:
     def node(self) -> str:
         """'HOST:PORT', the name that others use for this node."""
 
-    def nodes(self, *, all: bool = False) -> list[str]:
+    def nodes(self, timeout: float | None = None, *, all: bool = False) -> list[str]:
         """The members that are up. With `all`, also those that are down or draining."""
 
     def remove_node(self, node: str, timeout: float | None = None, *, force: bool = False) -> None:

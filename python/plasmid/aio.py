@@ -84,7 +84,7 @@ class AsyncStore(AsyncShuffles):
 
     def nodes(self, *, all: bool = False) -> list[str]:
         """The members that are up. With `all`, also those that are down or draining."""
-        return self.store.nodes(all=all)
+        return self.store.nodes(0, all=all)
 
     def close(self) -> None:
         """Ends this owner and its objects, and fails the calls that wait.
@@ -173,7 +173,8 @@ class AsyncStore(AsyncShuffles):
         self, refs: Iterable[Ref], timeout: float | None = None, *, verify: bool = True
     ) -> "AsyncStream":
         """`async for ref, view in store.stream(refs)`: as they arrive, in bounded memory."""
-        return AsyncStream(self.store.stream(refs, timeout=0, verify=verify), self._listen, timeout)
+        start = partial(self.store.stream, list(refs), timeout=0, verify=verify)
+        return AsyncStream(self, start, timeout)
 
     async def push(self, refs: Ref | Iterable[Ref], node: str) -> "AsyncPush":
         """Starts to copy one object or many to `node`. The AsyncPush tells when they are there."""

@@ -344,8 +344,8 @@ Result<std::optional<Stream::Item>> Stream::next(const Wait& wait) {
   return stream.yield(std::move(next));
 }
 
-Result<Stream> Client::stream(std::span<const Ref> refs, bool verify) {
-  const auto session = state_->session();
+Result<Stream> Client::stream(std::span<const Ref> refs, bool verify, const Wait& to_reconnect) {
+  const auto session = state_->session(to_reconnect);
   if (auto allowed = check_count(refs.size()); !allowed) return fail(allowed.error());
   if (auto usable = session->check_usable(); !usable) return fail(usable.error());
   auto stream = std::make_unique<Stream::State>(session, refs);

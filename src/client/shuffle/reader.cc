@@ -320,7 +320,7 @@ Result<ShuffleReader> Client::read_shuffle(const Shuffle& shuffle, std::uint32_t
   const Result<> valid = shuffles::check_shuffle(shuffle).and_then(
       [&] { return shuffles::check_number("partition", partition, shuffle.partitions); });
   if (!valid) return shuffles::fail_in(shuffle, valid.error());
-  return ShuffleReader(std::make_unique<ShuffleReader::State>(*this, state_->session()->capacity(),
+  return ShuffleReader(std::make_unique<ShuffleReader::State>(*this, state_->latest()->capacity(),
                                                               shuffle, partition));
 }
 

@@ -70,8 +70,8 @@ class Pack {
 // did the same. Then it goes to whichever node has had least from this producer.
 class Placer {
  public:
-  Placer(std::shared_ptr<const Session> session, const Shuffle& shuffle, std::uint32_t producer)
-      : session_(std::move(session)), shuffle_(shuffle), producer_(producer) {}
+  Placer(const Client::State& client, const Shuffle& shuffle, std::uint32_t producer)
+      : client_(client), shuffle_(shuffle), producer_(producer) {}
 
   std::vector<Address> place(std::span<const Pack* const> packs) {
     const std::vector<Address> nodes = usable_nodes();
@@ -80,7 +80,7 @@ class Placer {
     for (const auto& [node, bytes] : placed_) all += bytes;
     for (const Pack* pack : packs) all += pack->size();
     const std::uint64_t most =
-        std::max(session_->capacity() / 4 / shuffle_.producers, all / nodes.size() * 3 / 2);
+        std::max(client_.latest()->capacity() / 4 / shuffle_.producers, all / nodes.size() * 3 / 2);
     std::vector<Address> homes;
     for (const Pack* pack : packs) {
       const Address& best = shuffle_.nodes[pack->group()];
@@ -96,9 +96,10 @@ class Placer {
 
  private:
   std::vector<Address> usable_nodes() const {
-    std::vector<Address> nodes = members_up(*session_);
+    const std::vector<Address> up = members_up(*client_.latest());
+    std::vector<Address> nodes = up;
     std::erase_if(nodes, [this](const Address& node) { return avoided_.contains(node); });
-    return nodes.empty() ? members_up(*session_) : nodes;
+    return nodes.empty() ? up : nodes;
   }
 
   // Of a few, which each producer takes from another place in the list.
@@ -114,7 +115,7 @@ class Placer {
     return *best;
   }
 
-  std::shared_ptr<const Session> session_;
+  const Client::State& client_;
   const Shuffle& shuffle_;
   const std::uint32_t producer_;
   std::uint64_t picks_ = 0;
@@ -152,13 +153,12 @@ std::deque<Pack> pack_up(const Shuffle& shuffle, std::uint32_t producer,
 
 class Attempt {
  public:
-  Attempt(Client& client, const std::shared_ptr<Session>& session, Shuffle shuffle,
-          std::uint32_t producer)
+  Attempt(Client& client, const Client::State& state, Shuffle shuffle, std::uint32_t producer)
       : client_(client),
-        capacity_(session->capacity()),
+        capacity_(state.latest()->capacity()),
         shuffle_(std::move(shuffle)),
         producer_(producer),
-        placer_(session, shuffle_, producer) {}
+        placer_(state, shuffle_, producer) {}
   Attempt(const Attempt&) = delete;
   Attempt& operator=(const Attempt&) = delete;
   ~Attempt() {
@@ -353,8 +353,7 @@ Result<ShuffleWriter> Client::start_write_shuffle(const Shuffle& shuffle, std::u
   const Result<> valid = shuffles::check_shuffle(shuffle).and_then(
       [&] { return shuffles::check_number("producer", producer, shuffle.producers); });
   if (!valid) return shuffles::fail_in(shuffle, valid.error());
-  return ShuffleWriter(
-      std::make_unique<ShuffleWriter::State>(*this, state_->session(), shuffle, producer));
+  return ShuffleWriter(std::make_unique<ShuffleWriter::State>(*this, *state_, shuffle, producer));
 }
 
 Result<bool> Client::write_shuffle(const Shuffle& shuffle, std::uint32_t producer,

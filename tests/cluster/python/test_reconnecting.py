@@ -155,10 +155,12 @@ def test_a_frozen_successor_costs_a_call_its_timeout_and_close_ends_the_wait(
         for call in (
             lambda: here.free(ref, timeout=0.1),
             lambda: here.put_many([b"x"], timeout=0.1),
+            lambda: here.stream([ref], timeout=0.1),
             lambda: here.scatter([b"x"] * 3, cluster.names, timeout=0.1),
         ):
             with pytest.raises(plasmid.NodeUnreachable, match="the timeout passed"):
                 call()
+        assert here.nodes(timeout=0.1) == cluster.names  # As it last heard.
         waiting = background(here.stats)
         wait_until(waiting.running, "the call has begun")
         here.close()
@@ -189,7 +191,20 @@ def test_a_relative_path_outlasts_a_change_of_directory(cluster, monkeypatch):
 def test_asyncio_connects_again_without_holding_up_the_loop(cluster, here, there):
     async def main():
         store, ref, node = AsyncStore(here), there.put(b"x"), cluster.nodes[0]
-        for call in (store.put(b"y"), store.get(ref), store.free(ref)):
+        shuffle = there.shuffle(there.job("pieces"), "pieces", producers=1, partitions=1)
+
+        async def take_first(begin, *arguments):
+            assert store.nodes()
+            assert (await anext(begin(*arguments)))[1] == b"x"
+
+        for call in (
+            store.put(b"y"),
+            store.get(ref),
+            take_first(store.stream, [ref]),
+            store.free(ref),
+            store.write_shuffle(shuffle, 0, [(0, b"x")]),
+            take_first(store.read_shuffle, shuffle, 0),
+        ):
             node.restart()
             with frozen(node):
                 task = asyncio.ensure_future(call)
