@@ -54,11 +54,22 @@ A local range is checked by hashing the blocks around it, which is 60 KiB for an
 ## Against the main job, and against others
 With the defaults on 32 idle cores, `dense` warm took 1.17 to 1.22 s in six runs, which is 1.22 to 1.27 times its wire limit. In one run at 03e69e60, `crumbs` took 3.31 s and 103 CPU seconds as a shuffle, and 13.04 s and 411 as the main job.
 
-`plasmid bench shuffle --size 2GB --blocks 40` ran once, on 32 cores that other work kept at a load of 35 to 45. **So these show only the order:** Plasmid 3.9 s, Dask's P2P 9.4 s, and Ray Data's default hash shuffle 12.5 s.
-The peers' times include their schedulers, and they sent clear text with one copy. Ray's older `HASH_SHUFFLE` was slower than its default on three nodes, and with one CPU for each node it never finished.
+`plasmid bench shuffle` ran three times on 32 idle cores: 4 GB in 80 blocks, on 10 nodes at 10 Gbit/s. The peers sent clear text with one copy, and Plasmid encrypted and kept two.
 
-Then 2 of 20 nodes fell silent once half of 80 producers had written (`--systems plasmid-killed`, 200 MB, on three busy cores). Every row was right in three runs. The dead nodes' 4 unfinished producers ran elsewhere, and 4, 2 and 4 finished ones ran again.
-That took 12 to 18 s against 1 to 4 without the fault, since a loss is reported only after the `--timeout`.
+| Seconds | With a take for each partition |
+|---|--:|
+| Plasmid, its workers told their tasks through pipes | 1.89, 1.32, 1.49 |
+| Plasmid as Dask's tasks, from and to pandas frames | 2.95, 2.00, 1.70 |
+| Dask's P2P | 3.18, 3.29, 3.27 |
+| Ray Data's default hash shuffle | 5.03, 5.36, 5.27 |
+
+The aim was twice the better peer. The first row has 2.2 times Dask's median, but no scheduler. **Like for like it was 1.6 times.** The links alone need under 0.5 s, and most of a producer's time was not in the store at all.
+`plasmid.arrow.partition` took each partition's rows by itself, which reads every cache line of a column up to eight times: 177 to 212 ms of CPU time for a block of 50 MB, against 64 to 76 for one take. It now takes 64 MiB of rows at once, and the whole call went from 251 to 523 ms down to 111 to 389, on a busy machine, where the first call of each four was the slowest.
+
+The peers win in what they do for their user: they schedule the tasks and rerun them, where a program on Plasmid must catch `ObjectLost` itself. Ray's older `HASH_SHUFFLE` was slower than its default on three nodes, and with one CPU for each node it never finished.
+
+Then 2 of 20 nodes fell silent once half of 80 producers had written (`--systems plasmid-killed`, 100 MB, on three busy cores). Every row was right in three runs. The dead nodes' 4 unfinished producers ran elsewhere, and 4, 3 and 4 of their finished ones ran again. No survivor's did.
+That took 13.5 to 13.9 s, since a loss is reported only after the `--timeout`. The peers were not run with this fault.
 
 ## A wrong guess
 On `dense` the last commit comes 0.2 s after the wire limit, and we blamed a link that stands idle while every producer hashes all its pieces. So 03e69e60 saved a sixteenth of a large batch first.

@@ -185,7 +185,10 @@ Result<> Loader::load_part() {
   if (!reported) return fail(reported.error());
   if (Result<> loaded = *reported ? Result<>() : load_share(); !loaded) return loaded;
   const Result<bool> is_last = report(*tally);
-  if (!is_last && is_last.error().code != ErrorCode::kJobEnded) return fail(is_last.error());
+  if (!is_last && is_last.error().code != ErrorCode::kJobEnded &&
+      is_last.error().code != ErrorCode::kObjectFreed) {  // A put that races an end gives either.
+    return fail(is_last.error());
+  }
   if (!is_last || !*is_last) return {};
   return read_tally(*tally)
       .and_then([&] { return free_strays(); })

@@ -1,5 +1,6 @@
 """plasmid://JOB/KEY, for fsspec and the libraries that use it."""
 
+import contextlib
 import itertools
 import pickle
 
@@ -15,6 +16,15 @@ from fsspec.tests import abstract
 import plasmid
 from faults import TIMEOUT
 from support import KIB, MIB, pattern
+
+
+@pytest.fixture(autouse=True)
+def no_connection_outlasts_its_test(monkeypatch):
+    """fsspec keeps its filesystems for good."""
+    connect = plasmid.connect
+    with contextlib.ExitStack() as stores:
+        monkeypatch.setattr(plasmid, "connect", lambda path: stores.enter_context(connect(path)))
+        yield
 
 
 class TestByFsspec(
