@@ -85,22 +85,28 @@ Result<Bytes> StoreMemory::bytes_at(Extent range) {
 
 void StoreMemory::drop_resident(Extent part) { bytes_at(part).map(os::drop_resident); }
 
+// `ulimit -f` forbids a system call to write beyond that offset, even though the file does not
+// grow.
 Result<> StoreMemory::write(std::uint64_t offset, Bytes bytes) {
+  if (!bytes.empty() && size_ > os::file_size_limit()) return write_mapped(offset, bytes);
   const std::shared_lock lock(writing_);
   if (!writable_) return not_writable();
-  if (bytes.empty()) return {};
-  for (const Extent extent : in_file({offset, bytes.size()})) {
+  while (!bytes.empty()) {
+    const Extent extent = in_file({offset, bytes.size()}).front();
     check(extent.end() <= size_, "a worker writes only within the store");
-    if (auto written = write_to_file(extent.offset, bytes.first(extent.length)); !written)
-      return written;
-    bytes = bytes.subspan(extent.length);
+    const ssize_t count =
+        pwrite(file_.get(), bytes.data(), extent.length, static_cast<off_t>(extent.offset));
+    if (count < 0 && errno != EINTR) return os::last_error("write to the store");
+    offset += std::max<ssize_t>(count, 0);
+    bytes = bytes.subspan(std::max<ssize_t>(count, 0));
   }
   return {};
 }
 
-Result<> StoreMemory::write_pages(std::uint64_t offset, Bytes bytes) {
-  return map_for_writing({offset, bytes.size()}).and_then([&](const os::Mapping& pages) {
-    return while_writable([&] { pages.write(0, bytes); });
+Result<> StoreMemory::write_mapped(std::uint64_t offset, Bytes bytes) {
+  const Extent around = pages_around({offset, bytes.size()});
+  return map_for_writing(around).and_then([&](const os::Mapping& pages) {
+    return while_writable([&] { pages.write(offset - around.offset, bytes); });
   });
 }
 
@@ -121,19 +127,6 @@ Result<> StoreMemory::clear_pages(Extent pages) {
   });
 }
 
-Result<> StoreMemory::write_to_file(std::uint64_t offset, Bytes bytes) {
-  if (offset + bytes.size() > os::file_size_limit()) return write_through_mapping(offset, bytes);
-  while (!bytes.empty()) {
-    const ssize_t count =
-        pwrite(file_.get(), bytes.data(), bytes.size(), static_cast<off_t>(offset));
-    if (count < 0 && errno != EINTR) return os::last_error("write to the store");
-    const std::size_t written = std::max<ssize_t>(count, 0);
-    offset += written;
-    bytes = bytes.subspan(written);
-  }
-  return {};
-}
-
 Result<> StoreMemory::read(std::uint64_t offset, MutableBytes bytes) {
   const std::shared_lock lock(writing_);
   if (!writable_) return not_writable();
@@ -141,14 +134,6 @@ Result<> StoreMemory::read(std::uint64_t offset, MutableBytes bytes) {
     copy_bytes(stored, bytes);
     os::drop_resident(stored);
   });
-}
-
-// `ulimit -f` forbids a system call to write beyond that offset, even though the file does not
-// grow.
-Result<> StoreMemory::write_through_mapping(std::uint64_t offset, Bytes bytes) {
-  const Extent pages = pages_around({offset, bytes.size()});
-  return os::Mapping::map(file_.get(), pages, os::Mapping::Access::kWrite)
-      .map([&](const os::Mapping& mapping) { mapping.write(offset - pages.offset, bytes); });
 }
 
 Result<os::Mapping> StoreMemory::map_for_writing(Extent pages) {

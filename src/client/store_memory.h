@@ -40,8 +40,8 @@ class StoreMemory {
   Extent huge_pages_of(Extent room) const;
 
   Result<> write(std::uint64_t offset, Bytes bytes);
-  // The same for whole pages. Unlike system calls, several threads can do this at once.
-  Result<> write_pages(std::uint64_t offset, Bytes bytes);
+  // The same through a mapping. Unlike system calls, several threads can do this at once.
+  Result<> write_mapped(std::uint64_t offset, Bytes bytes);
   // Fills them with zeros. New room has the bytes of whatever was there before.
   Result<> clear_pages(Extent pages);
   // For room that is being written.
@@ -108,8 +108,6 @@ class StoreMemory {
   // REQUIRES of the first: `viewing_` is locked.
   Result<Bytes> find_bytes(Extent range);
   Result<Bytes> bytes_at(Extent range);
-  Result<> write_to_file(std::uint64_t offset, Bytes bytes);
-  Result<> write_through_mapping(std::uint64_t offset, Bytes bytes);
   os::KeptPages pinned_pages() const;
   void unmap_if_child_is_done();
 

@@ -106,7 +106,8 @@ Result<std::uint64_t> Draft::State::end_writing(const Wait& wait) {
   if (!second_room || *second_room) {
     ObjectWriter writer(memory);
     Result<std::uint64_t> sum = second_room.and_then([&](const auto& room) {
-      const std::uint64_t checksum = writer.add(room.value(), mapping.bytes().first(size));
+      const std::array<Bytes, 1> whole{mapping.bytes().first(size)};
+      const std::uint64_t checksum = writer.add({room.value(), size}, whole);
       return writer.finish().map([=] { return checksum; });
     });
     if (!memory.end_draft(mapping)) return ended;
@@ -170,7 +171,7 @@ Result<> Draft::State::move_to_new_pages(const Wait& wait) const {
     };
     Result<> moved = for_each_slice(&StoreMemory::read)
                          .and_then([&] { return renew({at, bytes.size()}, wait); })
-                         .and_then([&] { return for_each_slice(&StoreMemory::write_pages); });
+                         .and_then([&] { return for_each_slice(&StoreMemory::write_mapped); });
     if (!moved) return moved;
   }
   return {};

@@ -23,16 +23,13 @@ class ObjectWriter {
   // A hint: the objects that are added next fill all of `room`.
   void expect_to_fill(Extent room);
 
-  // Returns the checksum for its ref.
-  std::uint64_t add(std::uint64_t offset, Bytes object);
-  // The same for an object in parts, which come to `size`.
-  std::uint64_t add_joined(std::uint64_t offset, std::uint64_t size, std::span<const Bytes> parts);
+  // Returns the checksum for its ref. REQUIRES: the parts come to the length of `place`.
+  std::uint64_t add(Extent place, std::span<const Bytes> parts);
   // Whether all that was added since the last call is in the store.
   Result<> finish();
 
  private:
-  std::uint64_t add_in_parallel(std::uint64_t offset, std::uint64_t size,
-                                std::span<const Bytes> parts);
+  void map(Extent room);
   // Returns the checksum of what it will write.
   std::uint64_t write(std::uint64_t offset, Bytes bytes);
   void flush();

@@ -24,7 +24,6 @@ class Sources {
     return objects_.empty() ? only_ : objects_[index];
   }
   std::uint64_t size(std::size_t index) const {
-    if (!buffers_.empty()) return buffers_[index].size();
     std::uint64_t sum = 0;
     for (const Bytes part : parts_of(index)) sum += part.size();
     return sum;
@@ -41,11 +40,8 @@ class Sources {
       for (writer.expect_to_fill(room); next < end; ++next) {
         if (!buffers_.empty() && next + 2 < indexes.size())
           ObjectWriter::expect(buffers_[indexes[next + 2]]);
-        const std::size_t index = indexes[next];
-        const std::uint64_t offset = offsets[next].value;
-        refs[next].checksum = buffers_.empty()
-                                  ? writer.add_joined(offset, size(index), parts_of(index))
-                                  : writer.add(offset, buffers_[index]);
+        refs[next].checksum =
+            writer.add({offsets[next].value, refs[next].size}, parts_of(indexes[next]));
       }
     }
     return writer.finish();
