@@ -69,7 +69,7 @@ class DenseMap {
       at->second.for_each(at->first, [&](std::uint64_t index, Block& block) {
         if (index < first / kBlockLength || next) return;
         visited < count ? block.for_each(index, visit) : void(next = index * kBlockLength);
-        visited += block.values.size();
+        visited += block.size();
       });
     }
     return next;
@@ -93,36 +93,44 @@ class DenseMap {
   static constexpr std::uint64_t kBlockLength = 64;
   static constexpr std::uint64_t kGroupLength = kBlockLength * kBlockLength;
 
-  // Only a key's lowest six bits count.
+  // Only a key's lowest six bits count. An erased value keeps its slot until half of them are
+  // empty, or each erasure would move all that follow it.
   template <class T>
   struct Packed {
     T* find(std::uint64_t key) { return (present & bit_of(key)) != 0 ? &*place_of(key) : nullptr; }
     T& operator[](std::uint64_t key) {
-      if (T* found = find(key)) return *found;
+      if ((slots & bit_of(key)) == 0) values.emplace(place_of(key));
+      slots |= bit_of(key);
       present |= bit_of(key);
-      return *values.emplace(place_of(key));
+      return *place_of(key);
     }
     // True if that was the last.
     bool erase(std::uint64_t key) {
       present &= ~bit_of(key);
-      values.erase(place_of(key));
-      if (values.size() <= values.capacity() / 4) values.shrink_to_fit();
-      return present == 0;
+      *place_of(key) = T();
+      if (2 * size() > values.size()) return false;
+      std::vector<T> kept;
+      kept.reserve(size());
+      for_each(0, [&](std::uint64_t /*key*/, T& value) { kept.push_back(std::move(value)); });
+      values = std::move(kept);
+      return (slots = present) == 0;
     }
     template <class Visit>
     void for_each(std::uint64_t high_bits, Visit&& visit) {
-      for (std::uint64_t left = present; T & value : values) {
-        visit((high_bits * kBlockLength) + std::countr_zero(left), value);
-        left &= left - 1;
-      }
+      for (std::uint64_t left = present; left != 0; left &= left - 1)
+        visit((high_bits * 64) + std::countr_zero(left), *place_of(std::countr_zero(left)));
     }
+    std::size_t size() const { return std::popcount(present); }
 
     static std::uint64_t bit_of(std::uint64_t key) { return std::uint64_t{1} << (key % 64); }
     auto place_of(std::uint64_t key) {
-      return values.begin() + std::popcount(present & (bit_of(key) - 1));
+      const std::uint64_t below = bit_of(key) - 1;
+      return values.begin() +
+             ((slots & below) == below ? static_cast<int>(key % 64) : std::popcount(slots & below));
     }
 
     std::uint64_t present = 0;
+    std::uint64_t slots = 0;
     std::vector<T> values;
   };
   using Block = Packed<Value>;

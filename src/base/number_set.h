@@ -45,7 +45,6 @@ class NumberSet {
   // REQUIRES: run.is_valid()
   void remove(const Run& run);
   void remove(const NumberSet& less);
-  void remove_below(std::uint64_t number) { remove(between(0, number)); }
   // The lowest number of at least `from`.
   std::optional<std::uint64_t> next(std::uint64_t from = 0) const;
   // The lowest, in order, of those from that word on.

@@ -55,7 +55,7 @@ TEST(NumberSet, RangesComeAndGoAsInAPlainSet) {
       ASSERT_EQ(set.next(number), next == plain.end() ? std::nullopt : std::optional(*next));
       ASSERT_NE(rest.contains(number), plain.contains(number));
     }
-    set.remove_below(1024);
+    set.remove(NumberSet::between(0, 1024));
     ASSERT_TRUE(set.empty());
   }
 }

@@ -65,6 +65,23 @@ TEST(DenseMap, AgreesWithAnOrdinaryMapAndIsVisitedInSteps) {
   EXPECT_EQ(seen, model);
 }
 
+TEST(DenseMap, AnErasedValueIsNewWhenItComesBackAndStepsCrossGroups) {
+  DenseMap<std::uint64_t> table;
+  std::vector<std::uint64_t> left;
+  for (std::uint64_t number = 0; number < 20'000; number += 3) table[number] = number + 1;
+  for (std::uint64_t number = 0; number < 20'000; number += 3)
+    number % 5 == 0 || number / 4096 == 2 ? table.erase(number) : left.push_back(number);
+  std::vector<std::uint64_t> seen;
+  const auto see = [&](auto number, auto value) {
+    EXPECT_EQ(value, number + 1);
+    seen.push_back(number);
+  };
+  for (std::optional<std::uint64_t> from = 0; from;) from = table.for_some(*from, 100, see);
+  EXPECT_EQ(seen, left);
+  EXPECT_EQ(table[15], 0U);
+  EXPECT_EQ(table.size(), left.size() + 1);
+}
+
 TEST(NumberMap, GivesItsLowestNumbersInOrder) {
   NumberMap<int> table;
   for (const std::uint64_t number : {3 * kRun, kRun + 9, kRun + 2, kRun + 5}) {
