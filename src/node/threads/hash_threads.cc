@@ -1,7 +1,6 @@
 #include "node/threads/hash_threads.h"
 
 #include <sched.h>
-#include <sys/eventfd.h>
 
 #include <system_error>
 
@@ -23,8 +22,8 @@ constexpr Duration kCalm = std::chrono::milliseconds(200);
 HashThreads::HashThreads(os::Poller& poller, Checks& checks)
     : checks_(checks),
       most_(std::min<std::size_t>(os::usable_cores(), kMostHashThreads)),
-      wake_(poller, os::Fd(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)), *this) {
-  if (wake_) checks.use(*this, kBytesInHashJob);
+      endings_(poller) {
+  if (endings_) checks.use(*this, kBytesInHashJob);
 }
 
 bool HashThreads::submit(HashJob& job) {
@@ -77,23 +76,12 @@ void HashThreads::work(const std::stop_token& stop, Thread& self) {
     waited = time_off_core() - before;
     lock.lock();
     --unfinished_;
-    done_.push_back(&job);
-    if (done_.size() > 1) continue;
     lock.unlock();
-    eventfd_write(wake_.get(), 1);
+    endings_.add([this, &job] { checks_.on_hashed(job); });
     lock.lock();
   }
   --running_;
   self.has_ended = true;
-}
-
-void HashThreads::on_ready(bool /*readable*/, bool /*writable*/) {
-  eventfd_t count = 0;
-  eventfd_read(wake_.get(), &count);
-  std::unique_lock lock(mutex_);
-  const std::vector<HashJob*> done = std::exchange(done_, {});
-  lock.unlock();
-  for (const HashJob* job : done) checks_.on_hashed(*job);
 }
 
 }  // namespace plasmid

@@ -8,12 +8,12 @@
 #include <mutex>
 #include <thread>
 
-#include "os/poller.h"
+#include "node/threads/job_thread.h"
 #include "requests/get/checks.h"
 
 namespace plasmid {
 
-class HashThreads final : public Hasher, private os::Poller::Handler {
+class HashThreads final : public Hasher {
  public:
   HashThreads(os::Poller& poller, Checks& checks);
 
@@ -26,14 +26,13 @@ class HashThreads final : public Hasher, private os::Poller::Handler {
     std::jthread thread;
   };
 
-  void on_ready(bool readable, bool writable) override;
   void start_thread();
   bool must_give_way(Duration waited);
   void work(const std::stop_token& stop, Thread& self);
 
   Checks& checks_;
   const std::size_t most_;
-  os::PolledFd wake_;
+  Endings endings_;
   std::mutex mutex_;
   std::condition_variable_any has_jobs_;
   std::deque<HashJob*> waiting_;
@@ -41,7 +40,6 @@ class HashThreads final : public Hasher, private os::Poller::Handler {
   std::size_t running_ = 0;
   std::size_t allowed_ = most_;
   Time allowed_at_;  // When `allowed_` last changed.
-  std::vector<HashJob*> done_;
   std::list<Thread> threads_;
 };
 

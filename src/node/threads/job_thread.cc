@@ -10,8 +10,25 @@
 
 namespace plasmid {
 
-JobThread::JobThread(os::Poller& poller)
+Endings::Endings(os::Poller& poller)
     : wake_(poller, os::Fd(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)), *this) {}
+
+void Endings::add(std::function<void()> ending) {
+  std::unique_lock lock(mutex_);
+  endings_.push_back(std::move(ending));
+  const bool is_first = endings_.size() == 1;
+  lock.unlock();
+  if (is_first) eventfd_write(wake_.get(), 1);
+}
+
+void Endings::on_ready(bool /*readable*/, bool /*writable*/) {
+  eventfd_t count = 0;
+  eventfd_read(wake_.get(), &count);
+  std::unique_lock lock(mutex_);
+  const auto endings = std::exchange(endings_, {});
+  lock.unlock();
+  for (const auto& ending : endings) ending();
+}
 
 void JobThread::start() {
   const std::lock_guard lock(mutex_);
@@ -56,23 +73,6 @@ void JobThread::work(const std::stop_token& stop) {
 bool JobThread::is_busy() {
   const std::lock_guard lock(mutex_);
   return is_in_job_ || !jobs_.empty();
-}
-
-void JobThread::hand_back(Job ending) {
-  std::unique_lock lock(mutex_);
-  endings_.push_back(std::move(ending));
-  const bool is_first = endings_.size() == 1;
-  lock.unlock();
-  if (is_first) eventfd_write(wake_.get(), 1);
-}
-
-void JobThread::on_ready(bool /*readable*/, bool /*writable*/) {
-  eventfd_t count = 0;
-  eventfd_read(wake_.get(), &count);
-  std::unique_lock lock(mutex_);
-  const std::vector<Job> endings = std::exchange(endings_, {});
-  lock.unlock();
-  for (const Job& ending : endings) ending();
 }
 
 DiskThread::DiskThread(os::Poller& poller, os::Fd file, MutableBytes memory, Core& core)

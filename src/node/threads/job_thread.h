@@ -14,12 +14,27 @@
 
 namespace plasmid {
 
+// What other threads hand back to the node, which runs each as one of its events.
+class Endings final : private os::Poller::Handler {
+ public:
+  explicit Endings(os::Poller& poller);
+  explicit operator bool() const { return static_cast<bool>(wake_); }
+  void add(std::function<void()> ending);
+
+ private:
+  void on_ready(bool readable, bool writable) override;
+
+  os::PolledFd wake_;
+  std::mutex mutex_;
+  std::vector<std::function<void()>> endings_;
+};
+
 // A thread that does slow jobs in order, so that the node never waits for one.
-class JobThread final : private os::Poller::Handler {
+class JobThread {
  public:
   using Job = std::function<void()>;
 
-  explicit JobThread(os::Poller& poller);
+  explicit JobThread(os::Poller& poller) : endings_(poller) {}
 
   // Throws std::system_error if the system has no thread to give. Otherwise the first job starts
   // it, since most nodes never have one.
@@ -28,20 +43,18 @@ class JobThread final : private os::Poller::Handler {
 
   // Fails, and drops the job, only if the thread has not started and cannot.
   Result<> submit(Job job);
-  // A job calls this to report its result. `ending` is then run by the node, as one of its events.
-  void hand_back(Job ending);
+  // A job calls this to report its result.
+  void hand_back(Job ending) { endings_.add(std::move(ending)); }
   // Whether destroying this object would have to wait for a job.
   bool is_busy();
 
  private:
-  void on_ready(bool readable, bool writable) override;
   void work(const std::stop_token& stop);
 
-  os::PolledFd wake_;
+  Endings endings_;
   std::mutex mutex_;
   std::condition_variable_any has_jobs_;
   std::deque<Job> jobs_;
-  std::vector<Job> endings_;
   bool is_in_job_ = false;
   std::jthread thread_;
 };
