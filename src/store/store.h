@@ -14,7 +14,6 @@
 #pragma once
 
 #include <algorithm>
-#include <boost/container/static_vector.hpp>
 #include <cstdint>
 #include <deque>
 #include <functional>
@@ -163,29 +162,11 @@ class Store {
     return holds_any_of(owner) && owners_.at(owner).is_relied_on;
   }
 
-  // The table's order is not that of memory, so the copies are fetched into cache a few at a time.
+  // For tests, since it walks them all.
   template <class Visit>
   void for_each_copy(Visit visit) const {
-    boost::container::static_vector<const Copy*, 32> fetched;
-    const auto visit_fetched = [&] {
-      for (const Copy* copy : fetched) visit(*copy);
-      fetched.clear();
-    };
-    for (const auto& [owner, holdings] : owners_) {
-      holdings.copies.for_each([&](std::uint64_t /*number*/, const Copy& copy) {
-        prefetch_all(copy);
-        fetched.push_back(&copy);
-        if (fetched.size() == fetched.capacity()) visit_fetched();
-      });
-    }
-    visit_fetched();
-  }
-
-  template <class Visit>
-  void for_each_primary(Visit visit) const {
-    for_each_copy([&](const Copy& copy) {
-      if (copy.primary) visit(copy);
-    });
+    for (const auto& [owner, holdings] : owners_)
+      holdings.copies.for_each([&](std::uint64_t /*number*/, const Copy& copy) { visit(copy); });
   }
 
   // A step of a pass over an owner's copies, as NumberMap::for_some().

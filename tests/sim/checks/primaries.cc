@@ -22,7 +22,8 @@ void Primaries::take(NodeId node, const Store& store, bool is_draining) {
   Map<OwnerId, std::uint64_t> kept;
   Map<OwnerId, std::uint64_t> limited;
   Map<const JobRecord*, std::uint64_t> of_job;
-  store.for_each_primary([&](const Copy& copy) {
+  store.for_each_copy([&](const Copy& copy) {
+    if (!copy.primary) return;
     const std::uint64_t quota = run_.scenario.quota_bytes;
     if (catalog_.find(copy.id) == nullptr) return;
     Object& object = catalog_.at(copy.id);
@@ -270,7 +271,8 @@ void Primaries::judge_drained(NodeId node, const Store& store) {
     run_.violate("8a saved elsewhere", "n{} is said to be drained, and {} lacks primaries", node,
                  short_name(object.ref.id));
   }
-  store.for_each_primary([&](const Copy& copy) {
+  store.for_each_copy([&](const Copy& copy) {
+    if (!copy.primary) return;
     const Object* object = catalog_.find(copy.id);
     if (object == nullptr || object->ends_with(node)) return;
     run_.violate("8a drained", "n{} is said to be drained, and keeps {}", node,
