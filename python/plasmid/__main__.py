@@ -6,7 +6,6 @@ import os
 import signal
 import sys
 
-from plasmid import machine
 from plasmid.commands.common import describe
 from plasmid.errors import Error
 
@@ -53,7 +52,9 @@ def main(argv: list[str]) -> int:
         sys.stdout.reconfigure(errors="replace" if draws else "backslashreplace")
     try:
         if not argv or argv[0] not in COMMANDS:
-            os.execv(machine.native_binary(), ["plasmid", *argv])
+            from plasmid.machine import native_binary  # The others would wait for its imports.
+
+            os.execv(native_binary(), ["plasmid", *argv])
         module, function = COMMANDS[argv[0]]
         return getattr(importlib.import_module(module), function)(argv[1:])
     except BrokenPipeError:  # As in `plasmid status | head`. Flushing at exit would fail again.

@@ -10,7 +10,6 @@ from plasmid._native import Ref
 from plasmid.errors import InvalidArgument, NodeUnreachable
 from plasmid.jobs import Job, label_text, quota_bytes, to_jobs
 from plasmid.shuffles import Partition, Piece, Shuffle, batches, countdown, name_text, node_list
-from plasmid.values.columns import read as read_columns
 
 
 class Store(_native.Store):
@@ -204,7 +203,9 @@ class Store(_native.Store):
         if columns is None or not isinstance(ref, Ref):
             return values.loads(self.get(ref, timeout, verify=verify), writable=writable)
         left = countdown(timeout)
-        reading = read_columns(ref.size, columns, writable=writable)
+        from plasmid.values.columns import read  # It would be a third of `import plasmid`.
+
+        reading = read(ref.size, columns, writable=writable)
         try:
             ranges = next(reading)
             while True:

@@ -5,16 +5,10 @@ from collections import Counter
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 
-from tabulate import DataRow, TableFormat, tabulate
-
 from plasmid._native import format_size
 
 Span = tuple[str, str]  # Text, and its style: a node's state, "heading", "chosen" or "".
 Line = list[Span]
-
-# Marks the edges of cells, so that a table can be taken apart again and each cell given its style.
-_EDGES = DataRow("\0", "\0", "\0")
-_CELLS = TableFormat(None, None, None, None, _EDGES, _EDGES, padding=0, with_header_hide=None)
 
 MARKS = {"down": "X", "slow": "!", "full": "F", "draining": "d", "ok": ""}  # Gravest first.
 LEVELS = "▁▂▃▄▅▆▇█"
@@ -163,10 +157,15 @@ def _map(nodes: list[dict], view: View, top: float, width: int, most_lines: int)
 
 def _table(headings: Sequence[str], rows: list[Sequence[str]], room: int) -> list[list[str]]:
     """Pads the cells. Headings that begin with > are of numbers."""
+    from tabulate import DataRow, TableFormat, tabulate  # It doubles a command's start.
+
+    # Marks the edges of cells, so that the table can be taken apart and each cell given its style.
+    edges = DataRow("\0", "\0", "\0")
+    marked = TableFormat(None, None, None, None, edges, edges, padding=0, with_header_hide=None)
     names = [heading.lstrip(">") for heading in headings]
     sides = ["right" if heading.startswith(">") else "left" for heading in headings]
     cells = [list(map(printable, row)) for row in (names, *rows)]
-    lines = tabulate(cells, tablefmt=_CELLS, colalign=sides, disable_numparse=True).split("\n")
+    lines = tabulate(cells, tablefmt=marked, colalign=sides, disable_numparse=True).split("\n")
     padded = [line.split("\0")[1:-1] for line in lines]
     gap = "  " if sum(map(len, padded[0])) + 2 * len(names) <= room else " "
     return [[cell + gap for cell in row] for row in padded]

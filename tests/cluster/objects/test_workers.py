@@ -35,7 +35,8 @@ def test_calls_that_time_out_on_a_frozen_node_are_not_queued_without_limit(start
 
 
 def test_importing_the_package_loads_nothing_heavy(start_worker):
-    worker = start_worker("print(*{'numpy', 'rich', 'subprocess', 'argparse'} & set(sys.modules))")
+    heavy = {"numpy", "rich", "subprocess", "argparse", "inspect"}
+    worker = start_worker(f"print(*{heavy} & set(sys.modules))")
     assert_clean_exit(worker, "\n")
 
 
