@@ -88,7 +88,8 @@ def main(argv: Sequence[str]) -> int:
     options, node_options = _parser().parse_known_args(argv)
     if not {"--encrypt", "--no-encrypt"} & {option.partition("=")[0] for option in node_options}:
         # The main job runs as its user must. The other scenarios isolate one cost each.
-        if options.scenario in ("job", "shuffle") or getattr(options, "writes", False):
+        with_defaults = ("job", "shuffle", "producer", "every-call")
+        if options.scenario in with_defaults or getattr(options, "writes", False):
             node_options.insert(0, "--encrypt")
         else:
             node_options.insert(0, _CLEAR_TEXT)

@@ -37,7 +37,7 @@ def add_options(add: Callable[..., object]) -> None:
     ways = ["python", "asyncio", "command"]
     add("--ways", choices=ways, nargs="+", default=ways, help="default: all")
     add("--shapes", nargs="+", default=_SHAPES, help=f"COUNTxSIZE; default: {' '.join(_SHAPES)}")
-    add("--runs", type=parse.at_least(1), default=3, help="at least; default: 3")
+    add("--runs", type=parse.at_least(1), help="default: 3, and more of small shapes")
 
 
 def run(options: Namespace) -> dict[str, object]:
@@ -47,13 +47,13 @@ def run(options: Namespace) -> dict[str, object]:
     }
     store = store_for(8 * max(count * (size + 4096) for count, size in shapes.values()))
     results: dict[str, dict[str, dict[str, float]]] = {}
-    with Cluster(Loopback(), [store] * _NODES, ["--encrypt", *options.node_options]) as cluster:
+    with Cluster(Loopback(), [store] * _NODES, options.node_options) as cluster:
         for way in options.ways:
             rows = results[way] = defaultdict(lambda: dict.fromkeys(shapes))
             for shape, (count, size) in shapes.items():
                 progress(f"{way}, {shape}")
                 more = min(_BYTES_FOR_ALL_RUNS // (count * (size + 4096)), _MOST_RUNS)
-                runs = max(options.runs, 0 if way == "command" else more)
+                runs = options.runs or max(3, 0 if way == "command" else more)
                 timings = asyncio.run(_measure(cluster, way, [size] * count, runs))
                 for call, seconds in timings.items():
                     rows[call][shape] = 1e6 * statistics.median(seconds[1:])
@@ -151,7 +151,9 @@ class _Calls:
         def command(node: int, *words: object) -> str:
             program = Path(sys.executable).with_name("plasmid")
             environment = os.environ | {"PLASMID_SOCKET": str(cluster.nodes[node].socket)}
-            return subprocess.check_output([program, *map(str, words)], env=environment, text=True)
+            return subprocess.run(
+                [program, *map(str, words)], env=environment, capture_output=True, check=True
+            ).stdout.decode()
 
         with tempfile.TemporaryDirectory(dir="/dev/shm") as directory:
             source, copy = Path(directory, "source"), Path(directory, "copy")

@@ -97,9 +97,7 @@ def run(options: Namespace) -> dict[str, object]:
         options.nodes - 1
     )
     runs: dict[str, list[dict[str, float]]] = {kind: [] for kind in _KINDS}
-    with Cluster(
-        Loopback(), stores, ["--encrypt", "--threads=1", *options.node_options]
-    ) as cluster:
+    with Cluster(Loopback(), stores, ["--threads=1", *options.node_options]) as cluster:
         role = functools.partial(_Producer, names=cluster.names, options=options)
         workers = [cluster.start_worker(0, role) for _ in range(_WORKERS)]
         cluster.wait_for_workers()

@@ -76,6 +76,12 @@ def test_calls_times_each_call_and_each_crowd(against):
     assert len(figures["calls_per_second"]) == 4
 
 
+def test_every_call_is_timed_in_each_way():
+    figures = bench("every-call --shapes 2x1MB --runs 1")
+    assert set(figures["python"]) == set(figures["asyncio"]) > {"put", "a tenth, remote"}
+    assert all(row["2x1MB"] > 0 for way in ("python", "command") for row in figures[way].values())
+
+
 def test_node_measures_a_shared_read_a_seal_and_small_objects():
     small = "--size 20MB --readers 2 --workers 1 --kinds 1KB --runs 1"
     runs = bench(f"node --cases resident seal remote_get {small}")["runs"]
@@ -327,7 +333,9 @@ def test_a_takeover_counts_and_checks_every_object():
 def test_a_producer_is_measured_with_each_kind_of_copy():
     figures = bench("producer --nodes 3 --calls 2 --singles 20 --runs 1")["median"]
     assert len(figures) == 4
-    assert all(of_kind["single put"] > 0 for of_kind in figures.values())
+    assert all(
+        of_kind["single put"] > 0 < of_kind["under its lock"] for of_kind in figures.values()
+    )
 
 
 def test_overlapping_jobs_are_counted_for_each_share_and_number_of_copies():
