@@ -91,14 +91,19 @@ class Listener:
 
         A request reports only the number of its last attempt, so all who wait for it share one.
         """
+        limit = time_limit(timeout, self._store)
         ticket = _native.Ticket(self.queue, id(request))
+        try:
+            return ticket.run(attempt)  # Most steps of a stream end here, and set no timer.
+        except Timeout:
+            pass
         with contextlib.suppress(Timeout):
-            async with time_limit(timeout, self._store):
+            async with limit:
                 while True:
-                    with contextlib.suppress(Timeout):
-                        return ticket.run(attempt)
                     if error := await self._report_of(id(request), is_watched=True):
                         raise copy_of(error)
+                    with contextlib.suppress(Timeout):
+                        return ticket.run(attempt)
         ticket.mute()  # The probe misses short waits, so the request counts its node's silence.
         return ticket.run(attempt)
 
