@@ -34,7 +34,6 @@ from plasmid.commands.files import (
     write_and_block_signals,
 )
 from plasmid.commands.supervise import signals_as_interrupts
-from plasmid.commands.top_screen import dataset_table, printable
 from plasmid.janitor import janitor
 
 S3 = "s3://"
@@ -278,6 +277,8 @@ def _print_keys(found: dict[str, plasmid.Ref], as_json: bool) -> None:
         rows = [{"key": key, "bytes": ref.size, "ref": str(ref)} for key, ref in found.items()]
         print(json.dumps(rows, indent=2))
     else:
+        from plasmid.commands.top_screen import printable  # The other commands start without it.
+
         for key, ref in found.items():
             print(f"{format_size(ref.size):>10}  {printable(key)}")
 
@@ -286,6 +287,8 @@ def _print_datasets(listed: list[dict], as_json: bool) -> None:
     if as_json:
         print(json.dumps(listed, indent=2))
     else:
+        from plasmid.commands.top_screen import dataset_table, printable
+
         for line in dataset_table(listed, sys.maxsize):
             print(printable("".join(text for text, _ in line)).rstrip())
 
