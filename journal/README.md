@@ -58,6 +58,8 @@ Now [a small catalog](catalog.md) records the members, the jobs and what they sa
 | [A small call is one round trip to the node, and the caller reads its own reply](small-calls.md) | Stands, and a shared page now carries the round trip |
 | [Millions of small objects get segmented tables and fewer, fuller exchanges](small-objects.md) | Stands |
 | [Small objects travel in runs, and get a fetch only when they meet trouble](runs-of-objects.md) | Stands |
+| [The Core keeps its one lock, and workers are answered outside it](under-the-lock.md) | Stands |
+| [Every call is timed with the defaults, and the command's start is the worst](every-call.md) | Stands |
 | [A thin exchange is one request and one reply](thin-exchanges.md) | Stands |
 | [Remove six mechanisms that served only benchmarks](removals.md) | Partly: [one of the six came back](small-calls.md#the-hatch-comes-back) |
 

@@ -39,7 +39,7 @@ Locks on the store's file let workers agree, without talking, on which pages any
 
 ## The decision
 - Workers map the store read-only, and write with `pwritev`. The smallest objects [travel in the request](small-calls.md).
-- From 32 MiB, a put maps the whole pages of its own extent, and copies on up to 16 threads. The mapping and the threads last only as long as the call. The two ends share pages with neighbours, and go by `pwritev`.
+- From 32 MiB, a put maps the whole pages of its own extent, and copies on up to 16 threads. The mapping and the threads last only as long as the call. The two ends share pages with neighbours, and go by `pwritev`. Since 2027-01-10 [each thread maps its own slice](every-call.md#what-was-changed).
 - The store uses huge pages, and a dead node's pages are released by the locks.
 
 Ray copies without hashing, so on an equal number of cores it probably stays ahead. A put needed sixteen threads to draw level.

@@ -73,7 +73,11 @@ Counters in the code would see only the loops that someone had thought of. The p
 **What still walks.** A change of the view wakes [the stewards that it concerns](idle-jobs.md#a-change-of-the-view), and looks at each worker's entry. `stats()` and the status walk the shares, on request. A stopping node looks at all members in each poll.
 
 **The count is of one tick, and depends on its phase.** After an unrelated change, the probes of 25 of 40 peers fell into that tick in one run alone, and passed for a loop. The count of idle things now has 8 peers, which hides a cost of under 0.25 instructions for each pair of peer and thing.
-Three ticks in a row took 64,000 instructions beside 200 things of each kind, and over 400,000 beside 1,200. That may be the renewal of leases, or a walk. It is not traced. `PushQueues::tick` also walks its table of destinations.
+Three ticks in a row took 64,000 instructions beside 200 things of each kind, and over 400,000 beside 1,200. **That is no walk of idle things.** No peer answers in that experiment, so in the third tick a holder is overdue, and each of the 1,200 stewards with a copy there is told.
+The fourth tick's 146,000 were nearly all in libc, whose busiest address was in `malloc_consolidate`, once for each of those messages. The first two ticks took 25,000 and 14,000 instructions, against 22,000 and 13,000.
+Callgrind then counted ten calm timeouts of the whole cluster, with peers that answer. Six times the things made the product's busiest functions about 5% dearer, for 5% more rounds, and none grew by more than 8 instructions for each thing and timeout. Only the simulator's own loop over its workers grew with them.
+
+Two walks remain by design. A few times in `--orphan-time`, a node lists its shares, to review 256 in a round, and looks at its workers' open calls. `PushQueues::tick` walks its table of destinations.
 
 ## Wrong guesses
 - **That the draining node was the whole problem.** Once it was fixed, the others used 3.5 times the control's CPU, in a profile with no peak.
