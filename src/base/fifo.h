@@ -2,6 +2,7 @@
 // one thin exchange at a time. A std::deque would keep two blocks of its own for each, all cold.
 #pragma once
 
+#include <algorithm>
 #include <boost/container/small_vector.hpp>
 #include <memory>
 #include <utility>
@@ -24,8 +25,10 @@ class Fifo {
   const T& operator[](std::size_t index) const { return begin()[index]; }
 
   T& push_back(T item) {
-    if (items_.size() == items_.capacity() && first_ >= size())
+    if (items_.size() == items_.capacity()) {
       items_.erase(items_.begin(), items_.begin() + std::exchange(first_, 0));
+      items_.reserve(std::max(2 * items_.size(), items_.size() < kInline ? 0 : 4 * kInline));
+    }
     return items_.emplace_back(std::move(item));
   }
   void pop_front() {

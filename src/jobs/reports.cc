@@ -145,6 +145,8 @@ void Reports::list_some(OwnerId id, Feed& feed) {
 void Reports::send(Share& share, Feed& feed) {
   if (feed.from && feed.changes.size() < wire::kMostHoldings) list_some(share.id, feed);
   std::vector<wire::Holding> holdings;
+  holdings.reserve(std::min(feed.changes.size(), wire::kMostHoldings));
+  feed.sent.reserve(holdings.capacity());
   while (!feed.changes.empty() && holdings.size() < wire::kMostHoldings) {
     feed.sent.push_back(feed.changes.back());
     holdings.push_back(describe(share, feed.changes.back()));

@@ -67,7 +67,7 @@ bool Watchlist::has_trouble() const {
 }
 
 void Watchlist::take_failed_nodes(std::vector<PeerId>& failed) {
-  std::erase_if(nodes_, [&](const auto& entry) {
+  boost::unordered::erase_if(nodes_, [&](const auto& entry) {
     const bool has_failed = transfer_.detector().has_timed_out(entry.first, since_);
     if (has_failed) failed.push_back(entry.first);
     return has_failed;

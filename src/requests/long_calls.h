@@ -33,7 +33,7 @@ class Watchlist {
   Transfer& transfer_;
   Time since_;
   bool has_objects_of_jobs_ = false;
-  std::map<PeerId, Detector::Watch> nodes_;
+  Map<PeerId, Detector::Watch> nodes_;
   std::map<PeerId, Detector::Watch> others_;
   std::map<std::pair<OwnerId, Address>, Detector::Watch> owners_;
 };

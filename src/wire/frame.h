@@ -170,7 +170,7 @@ class FrameWriter {
 
   Buffer head_;
   std::size_t head_sent_ = 0;
-  Fifo<Extent, 4> payload_;
+  Fifo<Extent, 8> payload_;
   std::size_t without_ack_ = 0;
 };
 

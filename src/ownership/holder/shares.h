@@ -5,6 +5,7 @@
 // This is only the table. The conversations that fill it are in src/jobs.
 #pragma once
 
+#include <boost/container/small_vector.hpp>
 #include <cstdint>
 #include <deque>
 #include <memory>
@@ -43,7 +44,7 @@ struct Share {
   bool has_frees = false;             // The catalog has told this node all of them, and goes on to.
   NumberSet freed;                    // Those that this node has heard of.
   Time checked_at = Time::min();
-  std::vector<Change> changes;
+  boost::container::small_vector<Change, 4> changes;
   Set<std::uint64_t> damaged;      // Copies that were dropped as such, until a steward has heard.
   Set<std::uint64_t> provisional;  // Copies of puts that may yet fail. See jobs/commits.h.
   std::optional<std::uint64_t> check_round;  // The PromotionGate's, until it is sent.
