@@ -3,7 +3,8 @@
 //
 // Such a piece is pinned only until it has been copied. It then lies in the kernel's memory, and so
 // counts against the budget until TCP has delivered it, or the peer has acknowledged a later piece.
-// Nothing wakes a node for TCP's word, so the kernel is asked a little later.
+// Nothing wakes a node for TCP's word, so the kernel is asked a little later, or in the next round
+// if further pieces would otherwise need an Ack.
 //
 // No Ack means no measure of the link, so pieces go this way only while the link is far from full,
 // and only to a peer with which nothing has lately gone wrong.
@@ -28,6 +29,7 @@ class CopiedPieces {
     ~Backlog() { all_.budget_.give_back(Direction::kSending, bytes_); }
 
     std::uint64_t bytes() const { return bytes_; }
+    Time sent_at() const { return sent_at_; }
     void add(Pin copy, std::uint64_t length, const SharedQueue::Place& place);
     // The socket has taken the oldest so many.
     void on_copied(std::size_t pieces);
@@ -37,10 +39,12 @@ class CopiedPieces {
    private:
     friend class CopiedPieces;
 
+    bool try_to_settle();
+
     CopiedPieces& all_;
     PeerId peer_;
     std::uint64_t bytes_ = 0;
-    Fifo<Pin, 4> pins_;
+    Fifo<Pin, 8> pins_;
     SharedQueue::Place place_{};  // Of the latest.
     Time sent_at_;                // The same.
     Time look_at_;
@@ -64,7 +68,10 @@ class CopiedPieces {
     return until == distrusted_until_.end() || until->second <= context_.now;
   }
 
-  void flush();
+  // The bytes that were added in this round, and so cannot have been delivered.
+  std::uint64_t unwritten() const { return added_at_ == context_.now ? added_ : 0; }
+
+  void flush(bool is_pressed);
   Time deadline() const;
 
  private:
@@ -76,6 +83,9 @@ class CopiedPieces {
   Budget& budget_;
   SharedQueue& shared_queue_;
   List<Backlog> unsettled_;  // By `look_at_`.
+  std::uint64_t added_ = 0;
+  Time added_at_;
+  Time pressed_at_;
   Map<PeerId, Time> distrusted_until_;
 };
 
