@@ -13,8 +13,7 @@ void CopiedPieces::Backlog::add(Pin copy, std::uint64_t length, const SharedQueu
   bytes_ += Window::cost_of(length);
   all_.budget_.take(Direction::kSending, Window::cost_of(length));
   place_ = place;
-  all_.added_ = all_.unwritten() + length;
-  sent_at_ = all_.added_at_ = all_.context_.now;
+  sent_at_ = all_.context_.now;
   look_at_ = sent_at_ + all_.pause();
   unlink();
   all_.unsettled_.push_back(*this);
@@ -33,31 +32,18 @@ void CopiedPieces::Backlog::settle() {
   unlink();
 }
 
-bool CopiedPieces::Backlog::try_to_settle() {
-  if (pins_.empty() && all_.peers_.links().has_delivered_all(peer_)) settle();
-  return !is_linked();
-}
-
 Duration CopiedPieces::pause() const {
   return std::min(kAcknowledgedWithin, context_.length_of(1) / 2);
 }
 
-// One that is not delivered may only have a peer that delays its acknowledgement.
-void CopiedPieces::flush(bool is_pressed) {
-  constexpr int kMostInVain = 3;
-  if (is_pressed && std::exchange(pressed_at_, context_.now) < context_.now) {
-    auto next = unsettled_.end();
-    for (int in_vain = 0; in_vain < kMostInVain && next != unsettled_.begin();) {
-      Backlog& backlog = *std::prev(next);
-      if (backlog.try_to_settle()) continue;
-      --next;
-      ++in_vain;
-    }
-  }
+void CopiedPieces::flush() {
   const Duration patience = std::max(context_.length_of(1) / 2, 2 * kAcknowledgedWithin);
   while (!unsettled_.empty() && unsettled_.front().look_at_ <= context_.now) {
     Backlog& backlog = unsettled_.front();
-    if (backlog.try_to_settle()) continue;
+    if (backlog.pins_.empty() && peers_.links().has_delivered_all(backlog.peer_)) {
+      backlog.settle();
+      continue;
+    }
     backlog.look_at_ = context_.now + pause();
     unsettled_.push_back(take_front(unsettled_));
     if (backlog.in_flight_ || context_.now - backlog.sent_at_ < patience) continue;

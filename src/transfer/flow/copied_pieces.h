@@ -3,8 +3,7 @@
 //
 // Such a piece is pinned only until it has been copied. It then lies in the kernel's memory, and so
 // counts against the budget until TCP has delivered it, or the peer has acknowledged a later piece.
-// Nothing wakes a node for TCP's word, so the kernel is asked a little later, or in the next round
-// if further pieces would otherwise need an Ack.
+// Nothing wakes a node for TCP's word, so the kernel is asked a little later.
 //
 // No Ack means no measure of the link, so pieces go this way only while the link is far from full,
 // and only to a peer with which nothing has lately gone wrong.
@@ -29,7 +28,6 @@ class CopiedPieces {
     ~Backlog() { all_.budget_.give_back(Direction::kSending, bytes_); }
 
     std::uint64_t bytes() const { return bytes_; }
-    Time sent_at() const { return sent_at_; }
     void add(Pin copy, std::uint64_t length, const SharedQueue::Place& place);
     // The socket has taken the oldest so many.
     void on_copied(std::size_t pieces);
@@ -38,8 +36,6 @@ class CopiedPieces {
 
    private:
     friend class CopiedPieces;
-
-    bool try_to_settle();
 
     CopiedPieces& all_;
     PeerId peer_;
@@ -68,10 +64,7 @@ class CopiedPieces {
     return until == distrusted_until_.end() || until->second <= context_.now;
   }
 
-  // The bytes that were added in this round, and so cannot have been delivered.
-  std::uint64_t unwritten() const { return added_at_ == context_.now ? added_ : 0; }
-
-  void flush(bool is_pressed);
+  void flush();
   Time deadline() const;
 
  private:
@@ -83,9 +76,6 @@ class CopiedPieces {
   Budget& budget_;
   SharedQueue& shared_queue_;
   List<Backlog> unsettled_;  // By `look_at_`.
-  std::uint64_t added_ = 0;
-  Time added_at_;
-  Time pressed_at_;
   Map<PeerId, Time> distrusted_until_;
 };
 

@@ -5,7 +5,6 @@ namespace {
 
 // Credit for less than a whole batch spares no frame. So with many senders, some get none.
 constexpr std::uint64_t kLeastCredit = 128 * kKiB;
-constexpr Duration kLeastLasts = std::chrono::milliseconds(100);
 
 }  // namespace
 
@@ -36,10 +35,7 @@ bool Credits::Account::on_credited(const wire::Credited& said) {
 
 void Credits::Account::on_landed(std::uint64_t size) {
   release(wire::credit_for(size));
-  if (round_trip_ <= all_.round_trip_ || all_.round_trip_at_ + kLeastLasts <= all_.context_.now) {
-    all_.round_trip_ = round_trip_;
-    all_.round_trip_at_ = all_.context_.now;
-  }
+  all_.round_trip_ = round_trip_;
   all_.in_flight_ = all_.in_flight() + size;
   all_.landed_at_ = all_.context_.now;
 }

@@ -73,10 +73,7 @@ class Credits {
   // As of the last piece that landed.
   std::uint64_t in_flight_ = 0;
   Time landed_at_;
-  // The least of any sender, lately. A queue on this node's link delays them all, and a lack of
-  // cores only most.
   Duration round_trip_{};
-  Time round_trip_at_;
 };
 
 }  // namespace plasmid

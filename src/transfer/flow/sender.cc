@@ -344,14 +344,12 @@ std::uint64_t Sender::bytes_in_service(bool with_primaries) const {
 // Pieces are copied after a round has ended, and something may be waiting for their room.
 Time Sender::deadline() const {
   if (has_unpinned_ && !admission_.idle()) return context_.now;
-  if (awaits_round_) return context_.now + Duration(1);
   return std::min({window_.deadline(), next_pings_, leads_.deadline(), copied_.deadline()});
 }
 
 void Sender::flush() {
   has_unpinned_ = false;
-  awaits_round_ = false;
-  copied_.flush(!turns_.empty() && !shared_queue_.stays_short(window_.size() / 2, window_.size()));
+  copied_.flush();
   window_.expire();
   express_.expire();
   for (const PeerId peer : drained_) {
@@ -451,10 +449,6 @@ Step Sender::send_next(Outlet& outlet) {
   if (has_its_share(outlet, grant.length)) {
     return {sent.front().charge.is_overdue() ? Step::Kind::kIdle : Step::Kind::kAtCeiling};
   }
-  // Once these are in their sockets, TCP may show that the next need no Ack either.
-  awaits_round_ =
-      copied_.unwritten() >= window_.size() / 2 && outlet.copied.sent_at() < context_.now;
-  if (awaits_round_) return {Step::Kind::kAtCeiling};
   is_held_ = shared_queue_.is_full();
   if (is_held_ || !window_.is_under_ceiling(grant.length)) return {Step::Kind::kAtCeiling};
 

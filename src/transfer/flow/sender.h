@@ -209,8 +209,7 @@ class Sender final : private Server {
   SharedQueue shared_queue_;
   CopiedPieces copied_;
   bool has_unpinned_ = false;  // Since the last flush.
-  bool awaits_round_ = false;
-  bool is_held_ = false;  // A piece is waiting for room in `shared_queue_`.
+  bool is_held_ = false;       // A piece is waiting for room in `shared_queue_`.
   Time last_sent_;
   Time next_pings_ = kNever;
   RoundRobin<Outlet> turns_;
