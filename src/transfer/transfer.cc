@@ -268,13 +268,8 @@ void Transfer::on_reset(PeerId link, Cause cause) {
   swarms_.on_reset(link);
   fetcher_.on_reset(link);
   receiver_.on_reset(link);
-  if (detector_.has_carried(link) && sender_.has_kept_up_with(link)) pushes_.on_progress(link);
-  const Set<ObjectId> owed = sender_.owed_to(link);
-  const bool was_moving = peers_.links().has_passed_large_packets(link);
-  if (was_moving) pushes_.forget_stalls(link);
-  const Ticks stalled_for = was_moving ? 0 : sender_.stalled_for(link);
+  pushes_.on_reset(link);
   sender_.on_reset(link);
-  pushes_.on_reset(link, owed, stalled_for);
   questions_.ask_again(link);
   leases_.ask_again(link);
   handovers_.ask_again(link);

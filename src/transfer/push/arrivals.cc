@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <ranges>
 
+#include "transfer/push/monitors.h"
+
 namespace plasmid {
 namespace {
 
@@ -283,15 +285,10 @@ Allocated Arrivals::try_start(Arrival& arrival) {
   return {};
 }
 
-// False if the owner has already failed this offer. Its silence fails no handover.
+// An owner's silence fails no handover.
 bool Arrivals::wait_for_owner(Arrival& arrival) {
-  const Ref& ref = arrival.offer.ref;
-  if (ref.is_of_job()) return true;
-  const Party owner{peers_.id_of(ref.owner_node), ref.id.owner};
   const Time since = arrival.offer.is_handover != 0 ? kNever : arrival.since;
-  const Failure failure = detector_.wait(arrival, owner, since);
-  if (failure) arrival.on_fetched(failure);
-  return !failure;
+  return plasmid::wait_for_owner(arrival, arrival.offer.ref, since, detector_, peers_);
 }
 
 // A scatter does not wait for its owner, since its sender would only begin again.

@@ -23,7 +23,7 @@ void Monitors::on_monitor(PeerId sender, const wire::Monitor& request) {
     object.has_failed = false;
     if (objects_ <= kMost) {
       start(object);
-    } else if (wait_for_owner(object)) {
+    } else if (wait_for_owner(object, object.request.ref, object.since, detector_, peers_)) {
       object.on_fetched({ErrorCode::kCancelled});
     }
     if (object.has_failed) objects_ -= objects.erase(request.number);
@@ -45,13 +45,11 @@ void Monitors::tick() {
   }
 }
 
-// False if the owner has already failed it.
-bool Monitors::wait_for_owner(Object& object) {
-  const Ref& ref = object.request.ref;
+bool wait_for_owner(Detector::Wait& wait, const Ref& ref, Time since, Detector& detector,
+                    Peers& peers) {
   if (ref.is_of_job()) return true;
-  const Party owner{peers_.id_of(ref.owner_node), ref.id.owner};
-  const Failure failure = detector_.wait(object, owner, object.since);
-  if (failure) object.on_fetched(failure);
+  const Failure failure = detector.wait(wait, {peers.id_of(ref.owner_node), ref.id.owner}, since);
+  if (failure) wait.on_party_failed(failure);
   return !failure;
 }
 
@@ -63,7 +61,7 @@ void Monitors::start(Object& object) {
   }
   const Copy* here = store_.find(ref.id);
   if (here != nullptr && here->is_whole()) return;
-  if (!wait_for_owner(object)) return;
+  if (!wait_for_owner(object, ref, object.since, detector_, peers_)) return;
   if (!store_.take_heap_to_monitor(fetcher_.fetches())) return;
   const Address holder = object.request.held != 0 ? peers_.address(object.sender) : ref.home;
   fetcher_.monitor_push(ref, holder, object, object.since);

@@ -10,6 +10,10 @@
 
 namespace plasmid {
 
+// Waits for the owner of a pushed object, unless it is a job's. False if that has failed already.
+bool wait_for_owner(Detector::Wait& wait, const Ref& ref, Time since, Detector& detector,
+                    Peers& peers);
+
 class Monitors {
  public:
   // At one destination, and at one sender. Beyond that a loss shows only later.
@@ -43,7 +47,6 @@ class Monitors {
     std::map<std::uint64_t, Object> objects;
   };
 
-  bool wait_for_owner(Object& object);
   void start(Object& object);
 
   const Context& context_;

@@ -65,7 +65,7 @@ void PushQueues::offer_more(Queue& queue) {
     // Two are always allowed, so that the link does not rest between large objects.
     if (queue.offered.size() >= 2 && queue.offered_bytes >= kMostOfferedBytes) return;
     if (queue.offered.empty()) queue.offered_at = context_.now;
-    Entry& entry = queue.offered.emplace_back(std::move(queue.waiting.front()));
+    Entry& entry = queue.offered.push_back(std::move(queue.waiting.front()));
     queue.waiting.pop_front();
     entry.number = queue.next_number++;
     entry.is_lent = to.offered - to.lent >= wire::kMostLastingOffers;

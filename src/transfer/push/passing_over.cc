@@ -41,13 +41,11 @@ void PushQueues::pass_over(Queue& queue) {
   const Failure late{ErrorCode::kNodeUnreachable, Cause::kLate, peers_.address(queue.to.peer)};
   queue.may_pass_over = false;
   queue.has_cancelled = true;
-  for (Entries* entries : {&queue.offered, &queue.waiting}) {
-    for (Entry& entry : *entries) {
-      if (entry.is_void() || !entry.order->may_pass_over()) continue;
-      if (entries == &queue.offered) withdraw(queue, entry);
-      settle(entry, late);
-    }
-  }
+  for_each_open(queue, [&](Entry& entry, bool is_offered) {
+    if (!entry.order->may_pass_over()) return;
+    if (is_offered) withdraw(queue, entry);
+    settle(entry, late);
+  });
 }
 
 }  // namespace plasmid

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "transfer/flow/sender.h"
 #include "wire/repair_messages.h"
 
 namespace plasmid {
@@ -54,11 +55,7 @@ Map<ObjectId, PushQueues::Queue*> PushQueues::scatters_to(PeerId peer) const {
   if (to == nullptr) return queues;
   for (Queue& queue : to->queues) {
     if (queue.key.keep != wire::Keep::kScattered) continue;
-    for (const auto* entries : {&queue.offered, &queue.waiting}) {
-      for (const Entry& entry : *entries) {
-        if (!entry.is_void()) queues.emplace(entry.item().ref.id, &queue);
-      }
-    }
+    for_each_open(queue, [&](Entry& entry, bool) { queues.emplace(entry.item().ref.id, &queue); });
   }
   return queues;
 }
@@ -229,21 +226,13 @@ void PushQueues::on_full(PeerId peer, const wire::Full& full) {
   }
   const std::uint64_t too_large = first->footprint();
   std::uint64_t room = full.room;
-  const auto must_fail = [&](const Entry& entry) {
-    if (entry.is_void()) return false;
+  for_each_open(*queue, [&](Entry& entry, bool is_offered) {
+    if (is_offered && entry.number < full.offer) return;
     const std::uint64_t bytes = entry.footprint();
-    if (bytes >= too_large || bytes > room) return true;
-    room -= bytes;
-    return false;
-  };
-  for (Entry& entry : queue->offered) {
-    if (entry.number < full.offer || !must_fail(entry)) continue;
-    withdraw(*queue, entry);
+    if (bytes < too_large && bytes <= room) return void(room -= bytes);
+    if (is_offered) withdraw(*queue, entry);
     settle(entry, failure);
-  }
-  for (Entry& entry : queue->waiting) {
-    if (must_fail(entry)) settle(entry, failure);
-  }
+  });
   erase_void(*queue);
 }
 
@@ -259,16 +248,13 @@ void PushQueues::on_waiting(PeerId peer, const wire::Waiting& waiting) {
   Key key = queue->key;
   ++key.passed;
   std::uint64_t room = waiting.room;
-  const auto passes = [&, too_large = first->footprint()](Entry& entry) {
-    if (entry.is_void() || entry.footprint() >= too_large || entry.footprint() > room) return false;
+  for_each_open(*queue, [&, too_large = first->footprint()](Entry& entry, bool is_offered) {
+    if (is_offered && entry.number <= waiting.offer) return;
+    if (entry.footprint() >= too_large || entry.footprint() > room) return;
     room -= entry.footprint();
     move_to(queue_for(key), entry);
-    return true;
-  };
-  for (Entry& entry : queue->offered) {
-    if (entry.number > waiting.offer && passes(entry)) withdraw(*queue, entry);
-  }
-  std::ranges::for_each(queue->waiting, passes);
+    if (is_offered) withdraw(*queue, entry);
+  });
   erase_void(*queue);
 }
 
@@ -342,31 +328,28 @@ void PushQueues::settle(Entry& entry, const Failure& failure) {
   order.on_done();
 }
 
-void PushQueues::on_progress(PeerId peer) {
-  Destination* to = find_stable(destinations_, peer);
-  if (to == nullptr) return;
-  to->restarts = {};
-  for (Queue& queue : to->queues) queue.restarts = {};
-}
-
-void PushQueues::forget_stalls(PeerId peer) {
-  Destination* to = find_stable(destinations_, peer);
-  if (to == nullptr) return;
-  to->restarts.forget_stalls();
-  for (Queue& queue : to->queues) queue.restarts.forget_stalls();
-}
-
 // While some offers get through, only the queues whose objects do not are given up. Another may
 // just be waiting for room. Only a push may do that for ever, so it alone outlasts the others if
 // none gets through. They would each take their turn to fail, at five timeouts a turn.
-void PushQueues::on_reset(PeerId peer, const Set<ObjectId>& owed, Ticks stalled_for) {
+void PushQueues::on_reset(PeerId peer) {
   Destination* to = find_stable(destinations_, peer);
   if (to == nullptr) return;
+  const bool has_kept_up = detector_.has_carried(peer) && sender_.has_kept_up_with(peer);
+  // If large packets got through, the path is slow or lossy at worst.
+  const bool was_moving = peers_.links().has_passed_large_packets(peer);
+  const auto excuse = [&](FruitlessTries& restarts) {
+    if (has_kept_up) restarts = {};
+    if (was_moving) restarts.forget_stalls();
+  };
+  const Set<ObjectId> owed = sender_.owed_to(peer);
+  const Ticks stalled_for = was_moving ? 0 : sender_.stalled_for(peer);
+  excuse(to->restarts);
   const bool is_hopeless = to->restarts.count(context_.ticks, stalled_for);
   const auto is_owed = [&](const Entry& entry) {
     return !entry.is_void() && owed.contains(entry.item().ref.id);
   };
   for (Queue& queue : to->queues) {
+    excuse(queue.restarts);
     const bool is_cut_off = std::ranges::any_of(queue.offered, is_owed);
     if (!owed.empty()) queue.is_bystander = queue.id == wire::QueueId::kPushes && !is_cut_off;
     const bool is_choked = is_cut_off && queue.restarts.count(context_.ticks, stalled_for);
@@ -404,13 +387,13 @@ template <class Predicate>
 bool PushQueues::fail_if(Queue& queue, Predicate is_due) {
   const Failure failure = detector_.blame(ErrorCode::kNodeUnreachable, queue.to.peer);
   const PushOrder* due = nullptr;
-  for (auto* entries : {&queue.offered, &queue.waiting}) {
-    for (Entry& entry : *entries) {
-      if (entry.is_closed || (entry.order.get() != due && !is_due(*entry.order))) continue;
-      due = entry.order.get();
-      settle(entry, failure);
-    }
-  }
+  const auto fail_if_due = [&](Entry& entry) {
+    if (entry.is_closed || (entry.order.get() != due && !is_due(*entry.order))) return;
+    due = entry.order.get();
+    settle(entry, failure);
+  };
+  std::ranges::for_each(queue.offered, fail_if_due);
+  std::ranges::for_each(queue.waiting, fail_if_due);
   return due != nullptr;
 }
 

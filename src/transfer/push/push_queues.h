@@ -27,6 +27,7 @@
 #include <utility>
 #include <vector>
 
+#include "base/fifo.h"
 #include "cluster/detector/lateness.h"
 #include "store/store.h"
 #include "wire/backlog.h"
@@ -120,13 +121,8 @@ class PushQueues {
   void on_needs_disk(PeerId peer, const wire::NeedsDisk& needs);
   // What has another node to go to then fails with Cause::kLate.
   void on_late(PeerId peer);
-  // The connection that has just ended kept up with all that was sent on it.
-  void on_progress(PeerId peer);
-  // It got large packets through, so the path is slow or lossy at worst.
-  void forget_stalls(PeerId peer);
-  // `owed` are the objects that the peer had asked for on it, and had not acknowledged. See
-  // Sender::stalled_for().
-  void on_reset(PeerId peer, const Set<ObjectId>& owed, Ticks stalled_for);
+  // REQUIRES: the Sender has yet to hear of it.
+  void on_reset(PeerId peer);
 
   // Fails what waits for silent destinations, and returns them: their links must be reset.
   std::vector<PeerId> tick();
@@ -197,7 +193,7 @@ class PushQueues {
     Destination& to;
     Key key;
     wire::QueueId id;
-    Entries offered;
+    Fifo<Entry, 8> offered;
     Entries waiting;
     Time offered_at;  // No later than its oldest open offer.
     std::uint64_t offered_bytes = 0;
@@ -230,13 +226,19 @@ class PushQueues {
     std::uint64_t scattered_bytes = 0;  // That scatters have on offer.
     Time last_scattered = Time::min();  // When one of those offers was last settled.
     Time last_push_ended;
-    FruitlessTries restarts;  // Since any offer was settled, or on_progress().
+    FruitlessTries restarts;  // Since any offer was settled, or a connection kept up.
   };
 
   static Key key_of(const PushOrder& order, const PushOrder::Item& item);
   Queue& queue_for(const Key& key);
   Queue* find_queue(PeerId peer, wire::QueueId id) const;
   static Entry* find_offer(Queue& queue, std::uint64_t number);
+  // Calls `visit` with each entry that is not void, and whether it is on offer.
+  template <class Visit>
+  static void for_each_open(Queue& queue, Visit visit) {
+    for (Entry& entry : queue.offered) entry.is_void() ? void() : visit(entry, true);
+    for (Entry& entry : queue.waiting) entry.is_void() ? void() : visit(entry, false);
+  }
   Map<ObjectId, Queue*> scatters_to(PeerId peer) const;
   void enter(const std::shared_ptr<PushOrder>& order);
   void enter_some();
