@@ -1,6 +1,6 @@
 # A thin exchange is one request and one reply
 
-2027-01-10, built up to 65238a60. **Stands.** [The goals](#what-it-gained) for `crumbs` and `cohort` are missed.
+2027-01-10, built up to 65238a60. **Stands.** [A later pass](producers-cost.md) has the account of `crumbs` and `cohort`.
 
 ## The problem
 In `crumbs` a gather takes about one object from each holder, and a scatter gives each home about seven. A frame cost the nodes 55 to 75 µs, against 23 µs in a bare program, whatever it carried.
@@ -70,7 +70,7 @@ The unit test found a second fault. Each batch that lacked credit raised its sen
 - **Gathers join** by Nagle's rule, if a holder's answers take twice as long as its quickest did. So a holder that is only far delays nothing, and a get of one object never waits.
 - **Two holders make a graph,** with an edge for each object. A gather asks a greedy vertex cover of it.
 - **The node that has scattered an object is spared its reads.** The scatters of both jobs end within 2% of the job's end, and a producer's node takes 1.3 to 1.7 times the CPU time of a task's.
-  A wider rule spared every node that had lately sent this one a scatter's offer (the commit "Try sparing any holder that is scattering"). The two were never compared, and the one without state was kept.
+  That rule has since given way to [a wider one](producers-cost.md).
 - **A grant says whether its reader knows the job.** That took `Describe` from 82,000 to 14,000, for 80,000 objects. The rest go with offers.
 
 ## What it gained
