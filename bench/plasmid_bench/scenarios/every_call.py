@@ -12,7 +12,7 @@ import tempfile
 import time
 from argparse import Namespace
 from collections import defaultdict
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Sequence
 from pathlib import Path
 from typing import Any
 
@@ -46,7 +46,7 @@ def run(options: Namespace) -> dict[str, object]:
         s: (int(s.partition("x")[0]), parse.size(s.partition("x")[2])) for s in options.shapes
     }
     store = store_for(8 * max(count * (size + 4096) for count, size in shapes.values()))
-    results: dict[str, dict[str, dict[str, float]]] = {}
+    results: dict[str, dict[str, dict[str, float | None]]] = {}
     with Cluster(Loopback(), [store] * _NODES, options.node_options) as cluster:
         for way in options.ways:
             rows = results[way] = defaultdict(lambda: dict.fromkeys(shapes))
@@ -91,7 +91,7 @@ class _Calls:
         self.timings[name].append(time.perf_counter() - start)
         return result
 
-    def _check(self, views: list[memoryview], part: slice = slice(None)) -> None:
+    def _check(self, views: Sequence[memoryview | bytes], part: slice = slice(None)) -> None:
         pairs = zip(views, self.buffers, strict=True)
         if any(bytes(view) != bytes(buffer[part]) for view, buffer in pairs):
             raise BenchError("an object is not what was put")
