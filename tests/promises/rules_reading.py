@@ -57,7 +57,9 @@ class ReadingRules(Verdict):
         h, founder = self.h, thing.put.host
         if not (thing.job and thing.free_began <= call.end):
             return False
-        return h.catalog_seems_dead(call) and (
+        away = h.catalog_silence(call.host, SURELY)
+        is_away = any(start <= call.start and call.end <= end for start, end in away)
+        return (is_away or h.catalog_seems_dead(call)) and (
             bool(h.stops(founder, thing.put.start, call.end)) or h.seems_dead(call, founder)
         )
 
