@@ -368,9 +368,10 @@ class Verdict:
         for host in h.hosts:
             if thing.job and self.has_only_drained(call, host, reader):
                 continue
-            kills[self.storm_at(call.end)] += h.seems_dead(call, host, a=reader) and not touching(
-                h.down(host, MAYBE), call.start, call.start
-            )
+            # A new life can take an object, and be cut off before it has surely joined.
+            is_new_home = host == thing.home and not h.stops(host, thing.put.start, call.end)
+            is_counted = touching(h.down(host, MAYBE), call.start, call.start) and not is_new_home
+            kills[self.storm_at(call.end)] += h.seems_dead(call, host, a=reader) and not is_counted
         damaged = sum(h.damaged(thing, host, end=call.end) for host in h.hosts)
         orderly = sum(life.how == "expired" and life.status == 0 for life in stops)
         if thing.job and 0 < orderly == kills.total() + damaged:
