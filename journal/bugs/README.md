@@ -8,6 +8,7 @@ with which an independent review first showed the bug. The [known issues](../../
 - [A few of the simulator's seeds in 10,000 fail](jobs-rare-seeds-fail.md)
 - [Single puts can take the room that their readers need](store-single-puts-book-nothing.md)
 - [Every reader retains a dataset whose primary no node can take](datasets-every-reader-retains.md)
+- [A scatter fails if a home restarts before the second copy](jobs-scatter-fails-for-a-restarted-home.md)
 - [A short cut beside resets, or beside another cut, can give a false error](transfer-short-cut-beside-resets.md)
 - [A cut of just under half a timeout can give an error on a link that is slow and full](transfer-short-cut-on-a-slow-full-link.md)
 - [A node that is starved of CPU can be taken for dead](transfer-starved-node-is-taken-for-dead.md)

@@ -82,3 +82,6 @@ Their authors sent most of these to the same tester.
 | The promise check and the fault test connect with `reconnect=False` | The same as before. So neither covers a client that connects again |
 | A gather spares any node that is scattering (c5c205b4) | As strict, for the new rule |
 | Under a tenth of the batches may have credit on a full link, and not none (915a8e0f) | **Looser,** by design. The bound on that link's queue stays |
+| A job ends with a store that has connected again (4653b1c4) | Gone with the behaviour. Its successor checks the opposite |
+
+The tester's own changes to the promise check's rules are in [that run](promise-check-3.0.md). Nobody else has read them.

@@ -8,6 +8,7 @@ import time
 
 from calls import now
 from faults_of_members import FaultsOfMembers
+from profiles import address
 
 
 class FaultsOfCatalog(FaultsOfMembers):
@@ -74,10 +75,21 @@ class FaultsOfCatalog(FaultsOfMembers):
             catalog.start()
 
         self._during(0, prepare, catalog.start, kind="catalog_down")
-        time.sleep(2 * self.T)  # Every node sees something that the backup lacks.
+        self._await_news()
         self._during(self._length(rng), swap, restore, kind="catalog_down")
         shutil.rmtree(wrong)
         catalog.lock.release()
+
+    def _await_news(self):
+        """Until every node has seen something that the backup lacks. Otherwise that would serve,
+        and the true directory would be the old one.
+        """
+        network, name, since = self.cluster.network, address(self.cluster.catalog.number), now()
+        while now() < since + 2 * self.T:
+            time.sleep(0.02)
+            with network.lock:
+                cuts = [pair.split(" . ") for kind, pair in +network.users if kind == "cut"]
+            since = now() if any(name in pair for pair in cuts) else since
 
     # With etcd.
 

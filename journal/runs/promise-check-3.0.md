@@ -1,0 +1,78 @@
+# The promise check for version 3.0
+
+2027-01-10. An independent tester (a model) ran [the check](../../tests/promises/README.md) on four cores of a machine whose load was 60 to 140, and whose host stole 15 to 35% of the time.
+
+**No pass has ended with `PASS`.** No run showed wrong bytes, lost data, a short list, a hang or a crash. Three kinds of false or misleading error were the product's. Deadlines are poorly judged, since in the busy profiles some thread of a host was waiting for a core 15 to 65% of the time.
+
+## What the check covers
+Its rules cover the five promises of the brief, and those of [the guarantees](../../docs/guarantees.md) but for the following, which only scripted tests or the simulator check.
+
+| Not checked | Why |
+|---|---|
+| 6f, and promotion in 6c | A client cannot tell a primary from cache |
+| 8c, 9d, 9i, 11k, 12h to 12j | Each needs a setting or a fault that no profile has |
+| A failing or hanging disk in 9g | Only bits are flipped. The fault test has bad disks |
+| 10g, 10h, saves and loads, fsspec | No profile runs a command |
+
+New are the profiles `spilled_keys` and `reconnects`, frees of shuffles, and a read of every key at the end.
+
+## The runs
+| Commit | Seed | Profiles | Faults | Calls | Violations | Noisy |
+|---|---|---|--:|--:|--:|--:|
+| 7203773b | 3100 | All 40, two at a time | 1,452 | 1,368,371 | 66 | 396 |
+| 88c324af to ee1bf71d | 3200 | 14, mostly of jobs, keys and the catalog. 8 had no finding | 343 | 615,478 | 7 | 27 |
+| ee1bf71d and 0a3cb980 | 3400 | 15, mostly others. 8 had no finding | 652 | 434,479 | 382 | 205 |
+
+## Every violation
+| Where | Rule | Cause |
+|---|---|---|
+| `catalog`, 1, 6 and 1 | `catalog_named` | **The product.** The catalog came back late in a `datasets.ls`, which then blamed the sound homes of datasets that had been put meanwhile. 0a3cb980 mends that. **One came after it,** with the catalog back at `0.73 T` under resets, and is not traced. The error has cause, and only names the wrong party |
+| `joins`, 42 | `unreachable_cause` | **The rule.** A job's scatter named a host that had never been a member, and raised, as 3c says. Only members are passed over. The 39 noisy ones went too |
+| `shuffles`, 3 | `end_in_time` | **The rule.** `store.shuffle` succeeded, after a wait for the catalog and then one for the layout's only holder |
+| `reconnects`, 1 | `error_type` | **The rule.** A rerun in a job with one copy lost its own new pieces with a node, and raised `ObjectLost`. That now needs `copies` failures during the call |
+| `bulk`, 2 | `lost_cause` | **The rule.** A node that had just restarted took an object, and was cut from the reader. It counted as still down, and so as no new failure. Seven noisy ones in `detached` were the same |
+| `catalog`, 379 | Eight rules | **The fault.** All nodes were cut from the catalog between its backup and the swap, so the "old" directory was current, and served. The true one was then rightly refused for good. The swap now waits until the cuts have ended |
+| Four profiles, 20 | `copies_in_time` | **The machine.** Stalls covered 89 to 99% of the idle time in the eight that were printed. They now count as noisy from half a timeout less, which still fails a pass |
+
+## The noisy findings
+**Two kinds were the product's, and the label had hidden them.** One is [a home that restarts during a scatter](../bugs/jobs-scatter-fails-for-a-restarted-home.md). In the other, a job's scatter raised `NodeUnreachable` with three sound nodes left. One home was late, so its buffers went to the caller's node, which is the last resort. Another home then fell silent before its second copy, the call began again, and it passed over nothing more.
+Two stress tests with 6,700 scatters among cuts and resets did not meet it. Reading the record's homes beside the client's code gave the order of events, which then failed four times of four. A first try with an object of 2 MiB had passed, probably because its booking waits out the late home before anything is sent.
+
+| Others | What is known |
+|---|---|
+| `copies_made`, 2 | The rule was outdated. Heirs now take over from a suspect, so `locations` can leave out a holder that has been silent for under `T/2`. The rule allows that only while the silence lasts, and the manual says so. **That is looser** |
+| `lost_cause[freed]`, 2 | In one the catalog was cut off for the whole get, which the manual excuses, and the rule now does too. The other is not traced |
+| `job_call_cause`, about 400 | Most that were printed are `datasets.ls`, often beside storms of resets, with hosts stalled for nearly the whole call. Under a light load, 599 lists of 599 succeeded beside resets every 50 or 300 ms. Not proved to be only the machine |
+| `home_named`, false errors and late errors | Each lies within stalls that could explain it. Not traced one by one |
+
+## A second opinion
+A checker that shares no code with this one, and was written for version 2.0, was given a catalog that never fails. It ran 8 encrypted nodes with `T` = 4 s.
+Three runs of 70 s had about 7,000 calls each. The one with only faults that must lose nothing broke no rule.
+The two with crashes broke only rules that 3.0 has outdated: counts of jobs lag, and include what is lost. In the first of them memory was left, since its clean-up did not accept losses. Once it did, all came back.
+
+## The simulator's seeds
+Of 3,000 seeds of `jobs` at 7203773b, four failed. These were traced, from traces and a debugger.
+
+| Seed | Cause |
+|---|---|
+| 20000000273 | A draining node that the catalog has yet to admit knows no member. So a job's put there fails at once, with "it is being drained", where it should wait to join |
+| 17000001123 | The founder was cut from a partner for `0.4 T`, and left it out of a company that the catalog never confirmed. A put then went to that partner and waited for the catalog, though others would have done |
+| 17000001738 | A node's own link was slow and full. A piece counts as moved when the socket takes it, so the link looked idle, and a sound peer was taken for stalled |
+| 17000002446, 17000002916 | The only holder was retired, and had just come back. The tester first took both for wrong answers, and then both for the checker's fault. But in the first, the reader had heard of that holder 0.18 s before its verdict, which 5a1ce88f mends |
+| 18000000939 | [The checker's fault](loosened-checks.md) |
+| 9000000023, from d99f50dd | [A starved node](../bugs/transfer-starved-node-is-taken-for-dead.md), whose pongs are 1.8 to 2.6 s old with `T` = 2 s |
+
+Seeds 17000000986 and 23000000014 had shifted, and passed.
+
+## The newest features, on real processes
+| What was tried | Result |
+|---|---|
+| A shuffle and keys of twice the stores, in three racks with spilling: a drain during the writes, the loss of each rack, a rolling restart, a save and a load | All bytes were right, and the stores ended empty |
+| fsspec with `overwrite=True` | **A write that failed lost the old file, and 122 of 202 reads during overwrites found no file,** which Zarr takes for zeros. Fixed in 32ba7a46, as was a move onto itself |
+| `load --part` again after the load's end | It leaves a second job. The manual now says so |
+| Snapshots of keys, with odd names, frees, a namesake job and no catalog | No flaw |
+| The C library: bad input, a dead node, and handles that outlast their client | No flaw |
+| Reconnecting: old views, forks, scopes, and shuffles across a restart | **To close an old store could end the job that a new one used.** `free` ignored its timeout, and `close` did not end the wait. Fixed in 4653b1c4 |
+| `outages` with `T` = 4 s and a third of the load, where each start of a node or the catalog picks this release or [the next](../../tools/next_release.py) at random | `PASS`, with 26 faults and 19,885 calls |
+
+Not tried: snapshots of a bucket, the Helm chart, and over 20 nodes.
