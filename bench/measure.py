@@ -49,6 +49,14 @@ def encrypted(case: Case) -> Case:
     return Case(f"{case.command} --encrypt", case.figures)
 
 
+def writes(variant: str, options: str = "") -> Case:
+    """A calm run, and then a wave during the scatters."""
+    keys = {"s": "wait_seconds", "calm": "calm_wait_seconds", "failed": "failed_calls"}
+    keys |= {"scatter": "slowest_scatter_seconds", "calm-scatter": "calm_slowest_scatter_seconds"}
+    figures = {name: f"{variant}/median/{key}" for name, key in keys.items()}
+    return Case(f"wave --writes --variant {variant} {options} --runs 1 --seed {SEED}", figures)
+
+
 def wave(variant: str) -> Case:
     keys = {
         "s": "wait_seconds",
@@ -131,6 +139,15 @@ WAVE = {
     "notice": wave("notice"),
     "notice-tls": encrypted(wave("notice")),
 }
+THIN = "--workers 1 --arguments 64 --pace 0.7"
+WRITES = {
+    "silent": writes("silent"),
+    "notice": writes("notice"),
+    "leader": writes("silent", "--leader"),
+    "silent-600": writes("silent", f"--nodes 600 --scale 0.05 {THIN} --leader"),
+    "silent-1000": writes("silent", f"--nodes 1000 --scale 0.04 {THIN}"),
+    "notice-1000": writes("notice", f"--nodes 1000 --scale 0.04 {THIN}"),
+}
 PEERS = {
     "ray": job_on_peer("dense --against ray", s="ray"),
     "mpi": job_on_peer(
@@ -145,6 +162,7 @@ SERIES = {
     "profiles": PROFILES,
     "current": CURRENT,
     "wave": WAVE,
+    "writes": WRITES,
     "peers": PEERS,
 }
 

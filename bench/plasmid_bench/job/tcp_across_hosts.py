@@ -5,6 +5,7 @@ thousand sockets. They use the nodes' ports, which are free between runs.
 """
 
 import contextlib
+import math
 import selectors
 import socket
 import time
@@ -15,7 +16,7 @@ import numpy as np
 from plasmid_bench.job.host import common_moment
 from plasmid_bench.job.workload import DRIVER, Job, Profile
 from plasmid_bench.meeting import Meeting
-from plasmid_bench.report import BenchError, progress
+from plasmid_bench.report import progress
 from plasmid_bench.workers import sleep_until
 
 _BUFFER_BYTES = 1 << 20
@@ -25,7 +26,7 @@ _BACKLOG = 4096
 def measure(
     meeting: Meeting, profile: Profile, jobs: Sequence[Job], index_bytes: int, patience: float
 ) -> list[float]:
-    """Gives all hosts the seconds until each had received everything."""
+    """Gives all hosts the seconds until each had received everything, or infinity."""
     hosts = meeting.hosts
     count = len(hosts.names)
     pairs = np.zeros((count, count), np.int64)
@@ -35,16 +36,22 @@ def measure(
     chain = [DRIVER, *profile.tasks]
     np.add.at(pairs, (chain[:-1], chain[1:]), index_bytes)
     np.fill_diagonal(pairs, 0)
-    outgoing = {hosts.address(int(to)): int(pairs[hosts.rank, to]) for to in range(count)}
+    addresses = [
+        (socket.gethostbyname(host), port) for host, port in map(hosts.address, range(count))
+    ]
     with contextlib.ExitStack() as cleanup, meeting.sharing_failures():
         meeting.step("ending the last run")
         listener = socket.create_server(hosts.own_address(), backlog=_BACKLOG)
         streams = _Streams(cleanup.enter_context(listener), cleanup)
         start = common_moment(meeting)
         sleep_until(start)
-        for address, size in outgoing.items():
-            streams.open(address, size)
-        ended = streams.run(int(pairs[:, hosts.rank].sum()), start + patience)
+        try:
+            for address, size in zip(addresses, pairs[hosts.rank].tolist(), strict=True):
+                streams.open(address, size)
+            ended = streams.run(int(pairs[:, hosts.rank].sum()), start + patience / 2)
+        except OSError as error:  # That must not cost the run that it is compared with.
+            progress(f"  bare TCP failed: {error}")
+            ended = math.inf
         seconds = meeting.step("bare TCP", ended - start, lambda all_hosts: all_hosts)
     progress(f"  bare TCP: {max(seconds):.2f} s")
     return seconds
@@ -74,7 +81,7 @@ class _Streams:
         ended = time.monotonic()
         while expected > 0 or self._unsent:
             if not (events := self._selector.select(max(0, deadline - time.monotonic()))):
-                raise BenchError(f"bare TCP ran out of patience, with {expected:,} bytes to come")
+                raise TimeoutError(f"{expected:,} bytes have not come")
             for key, mask in events:
                 if key.fileobj is self._listener:
                     connection = self._cleanup.enter_context(self._listener.accept()[0])

@@ -163,6 +163,7 @@ class _Run:
             role = partial(_Producer, data=data, host=host, is_victim=self._is_victim)
         else:
             role = partial(Driver, data=data)
+        Calls.says_errors = not self._is_victim
         host.start_worker(partial(_Driving, data=data, role=role))
         driver = self._victims[0]
         is_driver = host.rank == driver
@@ -181,8 +182,6 @@ class _Run:
             self._own["wait"] = max(calls.ended for calls in answer) - start
 
     def _note(self, kind: str, calls: Calls) -> None:
-        for error in calls.errors:  # Here too, in case the run never ends.
-            progress(f"  a call failed {error}")
         self._own[kind] = dataclasses.asdict(calls)
 
     def _go(self, struck: float, cut: partial) -> None:

@@ -5,6 +5,7 @@ from collections import Counter, defaultdict
 from collections.abc import Callable, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
+from typing import ClassVar
 
 import numpy as np
 
@@ -13,7 +14,7 @@ from plasmid_bench.job.roles import make_arguments
 from plasmid_bench.job.workload import Job, Profile
 from plasmid_bench.mailbox import Inbox, Mailbox, Outbox
 from plasmid_bench.noise import WORD
-from plasmid_bench.report import BenchError
+from plasmid_bench.report import BenchError, progress
 from plasmid_bench.workers import sleep_until
 
 _CALLS = 10  # Of each producer, if they are not longer than this:
@@ -64,10 +65,17 @@ class UnevenJob(Job):
 class Calls:
     """What one worker's calls of one kind took."""
 
+    says_errors: ClassVar[bool] = False  # At once, in case the run never ends.
     seconds: list[float] = field(default_factory=list)
     errors: list[str] = field(default_factory=list)  # One for each call that failed.
     failed_objects: int = 0
     ended: float = 0
+
+    def note(self, error: str) -> None:
+        """Keeps a call's error."""
+        self.errors.append(error)
+        if self.says_errors:
+            progress(f"  a call failed {error}")
 
     def make(self, call: Callable[[], list], count: int, node: str) -> list:
         """Gives a result or an error for each of the call's objects."""
@@ -79,7 +87,7 @@ class Calls:
             took = time.monotonic() - began
             causes = Counter(repr(each) for each in results if isinstance(each, plasmid.Error))
             said = "; ".join(f"{n} of {cause}" for cause, n in causes.most_common(_CAUSES_KEPT))
-            self.errors.append(f"on {node} after {took:.1f} s, {error!r}: {said}")
+            self.note(f"on {node} after {took:.1f} s, {error!r}: {said}")
             self.failed_objects += sum(isinstance(each, plasmid.Error) for each in results)
         self.ended = time.monotonic()
         self.seconds.append(self.ended - began)
@@ -142,7 +150,7 @@ class Producer:
         try:
             return set(self._store.nodes())
         except plasmid.Error as error:
-            calls.errors.append(f"on {self._store.node}, {error!r}")
+            calls.note(f"on {self._store.node}, {error!r}")
             return set()
 
     def _scatter(self, todo: dict[int, tuple], job: "plasmid.Job", calls: Calls) -> dict:
