@@ -76,7 +76,7 @@ void Closer::on_abandoned(const catalog::Reply& reply) {
   tag_ = cluster_.next_tag();
   began_at_ = cluster_.context.now;
   due_ = began_at_ + cluster_.context.length_of(1);
-  for (const PeerId node : cluster_.everyone()) ask(node);
+  for (const PeerId node : cluster_.present()) ask(node);
 }
 
 // No holder tells an heir of a share whose every copy has gone.

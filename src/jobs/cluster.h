@@ -42,9 +42,14 @@ class Cluster {
   membership::Membership& membership() const { return tools.transfer.roster().membership(); }
   bool is_caught_up() const { return roster.membership().is_caught_up(); }
   // The members that are neither down nor gone, this node among them.
-  std::vector<PeerId> present() { return present_among(roster.nodes()); }
-  // All members that are not absent.
-  std::vector<PeerId> everyone() { return present_among(roster.everyone()); }
+  std::vector<PeerId> present() {
+    std::vector<PeerId> nodes{kSelf};
+    for (const Address& node : roster.everyone()) {
+      if (node != context.settings.self && !roster.is_absent(node))
+        nodes.push_back(peers.id_of(node));
+    }
+    return nodes;
+  }
 
   void on_reset(PeerId node) { reset_at_[node] = context.now; }
   bool must_repeat(PeerId node, Time sent) {
@@ -63,16 +68,6 @@ class Cluster {
   Uncounted uncounted{tools.lacking};
 
  private:
-  std::vector<PeerId> present_among(std::span<const Address> members) {
-    std::vector<PeerId> nodes{kSelf};
-    for (const Address& node : members) {
-      if (node != context.settings.self && !roster.is_absent(node)) {
-        nodes.push_back(peers.id_of(node));
-      }
-    }
-    return nodes;
-  }
-
   Map<PeerId, Time> reset_at_;
 };
 

@@ -252,8 +252,14 @@ void Jobs::follow_view() {
     const OwnerId id = steward.wake().share().id;
     if (cluster_.shares.steward_of(id) != kSelf) resigning_.push_back(id);
   }
-  wake_the_concerned();
-  notice_restarts();
+  Roster& roster = cluster_.tools.transfer.roster();
+  for (const PeerId node : roster.take_changed()) on_member_changed(node);
+  followed_at_ = roster.refreshed_at();
+  // Copies spread to a new rack, and no view says which stranger has changed. Both are rare.
+  const std::pair rare{roster.ring().open_racks(), view_version_ - roster.version()};
+  if (std::exchange(racks_and_strangers_, rare) != rare) {
+    for (const auto& [id, steward] : stewards_) steward->wake();
+  }
   turns_.on_new_view();
   cluster_.uncounted.forget_if([&](OwnerId id) { return cluster_.shares.steward_of(id) != kSelf; });
   publisher_.on_new_view();
@@ -261,34 +267,20 @@ void Jobs::follow_view() {
   reports_.on_new_view();
 }
 
-// Copies spread to a new rack, and no view says which stranger has changed. Both are rare.
-void Jobs::wake_the_concerned() {
-  Roster& roster = cluster_.tools.transfer.roster();
-  for (const PeerId node : roster.take_changed()) {
-    const Set<OwnerId>* owners = find_in(cluster_.tools.owners_by_holder, node);
-    for (const OwnerId id : owners != nullptr ? *owners : Set<OwnerId>()) {
-      if (Steward* steward = find_steward(id)) steward->wake();
-    }
-  }
-  const std::pair now{roster.ring().open_racks(), view_version_ - roster.version()};
-  if (std::exchange(racks_and_strangers_, now) == now) return;
-  for (const auto& [id, steward] : stewards_) steward->wake();
-}
-
 // Nobody watches the holder of a sole copy, and one that restarts quickly is never down.
-void Jobs::notice_restarts() {
-  const Map<PeerId, Life> before = std::exchange(lives_, {});
-  if (!std::ranges::all_of(before, [this](auto& last) { return cluster_.is_present(last.second); }))
+void Jobs::on_member_changed(PeerId node) {
+  const Address& address = cluster_.peers.address(node);
+  const membership::Member* member = cluster_.roster.view().find(address);
+  const bool has_restarted = member != nullptr && member->restarted_at >= followed_at_;
+  if (has_restarted || member == nullptr || member->is_absent())
     cluster_.uncounted.on_member_gone();
-  for (const PeerId node : cluster_.present()) {
-    const Life life = lives_[node] = cluster_.life_of(node);
-    const auto last = before.find(node);
-    const Set<OwnerId>* owners = find_in(cluster_.tools.owners_by_holder, node);
-    if (last == before.end() || last->second == life || owners == nullptr) continue;
-    for (const OwnerId id : *owners) {
-      if (Steward* steward = find_steward(id))
-        wire::append(steward->inbox(), wire::Overdue{{id, cluster_.peers.address(node)}});
-    }
+  const Set<OwnerId>* owners = find_in(cluster_.tools.owners_by_holder, node);
+  if (owners == nullptr) return;
+  for (const OwnerId id : *owners) {
+    Steward* steward = find_steward(id);
+    if (steward != nullptr) steward->wake();
+    if (steward != nullptr && has_restarted)
+      wire::append(steward->inbox(), wire::Overdue{{id, address}});
   }
 }
 

@@ -102,8 +102,7 @@ class Jobs {
   void resign(OwnerId id);
   void forget(OwnerId id);
   void follow_view();
-  void wake_the_concerned();
-  void notice_restarts();
+  void on_member_changed(PeerId node);
   void take_changes();
   void apply_ends();
   void check_after_absence();
@@ -138,7 +137,7 @@ class Jobs {
   Time checked_lapse_ = Time::min();
   std::uint64_t view_version_ = 0;
   std::pair<std::size_t, std::uint64_t> racks_and_strangers_;  // Then.
-  Map<PeerId, Life> lives_;  // Of the members that were present in that view.
+  Time followed_at_ = cluster_.context.now;                    // When that view was made.
   std::uint64_t round_count_ = 0;
   bool has_swept_ = false;  // In this round of the Core.
   Ticker ticks_;

@@ -173,7 +173,7 @@ void Ledger::end_jobs_of(OwnerId creator) {
 
 std::vector<PeerId> Ledger::watchers_in(const catalog::Reply& reply) {
   const auto watchers = reply.as<wire::Watchers>();
-  if (!watchers || watchers->may_lack_some != 0) return cluster_.everyone();
+  if (!watchers || watchers->may_lack_some != 0) return cluster_.present();
   std::vector<PeerId> nodes;
   for (const Address& node : watchers->items) {
     if (!cluster_.shares.is_absent(node)) nodes.push_back(cluster_.peers.id_of(node));

@@ -89,7 +89,7 @@ void Orphans::on_shortage() {
   const std::vector<JobId> suspects = find_suspects();
   if (suspects.empty()) return;
   std::vector<std::uint64_t> lives;
-  for (const PeerId node : cluster_.everyone()) {
+  for (const PeerId node : cluster_.present()) {
     if (const Life life = cluster_.life_of(node); life.incarnation != 0)
       lives.push_back(life.incarnation);
   }

@@ -181,7 +181,7 @@ void Roll::on_new_view() {
     return true;
   });
   const std::vector<PeerId> nodes =
-      is_founder_ ? std::vector(away_.begin(), away_.end()) : cluster_.everyone();
+      is_founder_ ? std::vector(away_.begin(), away_.end()) : cluster_.present();
   for (const PeerId node : nodes) {
     if (members_.contains(node) || cluster_.is_absent(node)) continue;
     recount(node);

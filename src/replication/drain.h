@@ -32,7 +32,7 @@ class Drain {
   // Nothing stood in the way at the last poll, and it has neither lapsed nor been cancelled.
   bool has_succeeded() const { return has_succeeded_; }
   // Every other member is draining or gone.
-  bool is_last_node() const { return handovers_.takers() == 0; }
+  bool is_last_node() const { return roster_.others_staying() == 0; }
   // All that stands in the way is that the cluster has fewer members than objects have copies.
   bool lacks_only_nodes() const {
     const std::uint64_t lacking = handovers_.short_of_nodes();

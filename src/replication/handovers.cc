@@ -213,7 +213,7 @@ void Handovers::flush() {
   if (deadline() > context_.now) return;
   step_left_ = kCopiesInStep;
   if (std::exchange(view_seen_, shares_.version()) != shares_.version()) {
-    takers_seen_ = takers_.count();
+    takers_seen_ = roster_.others_staying();
     for (Line& line : awaiting_view_) {
       move_to_back(line.short_of_nodes, line.put_off);
       move_to_back(line.stranded, line.waiting);

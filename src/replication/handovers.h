@@ -88,7 +88,6 @@ class Handovers {
   LastCopies last_copies() const;
   // Why a member last refused to take a last copy.
   const Failure& last_refusal() const { return last_refusal_; }
-  std::size_t takers() const { return takers_.count(); }
   // Grows with each handover that its witnesses confirm.
   std::uint64_t successes() const { return successes_; }
   // Grows whenever a copy ceases to be a last copy.

@@ -70,7 +70,8 @@ LastCopies Handovers::last_copies() const {
 }
 
 std::uint64_t Handovers::short_of_nodes() const {
-  if (takers_seen_ != takers_.count()) return 0;  // The view has changed, and flush() is to come.
+  if (takers_seen_ != roster_.others_staying())
+    return 0;  // The view has changed, and flush() is to come.
   return left().short_of_nodes;
 }
 

@@ -130,13 +130,4 @@ bool Takers::is_last_resort(PeerId node) const {
          stalled->second > context_.now - 2 * context_.settings.timeout;
 }
 
-std::size_t Takers::count() const {
-  using membership::Record;
-  const auto may_take = [this](const membership::Member& member) {
-    return member.record.address != context_.settings.self &&
-           !member.record.has(Record::kDraining | Record::kGone);
-  };
-  return std::ranges::count_if(std::views::values(roster_.view().members()), may_take);
-}
-
 }  // namespace plasmid

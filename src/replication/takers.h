@@ -51,8 +51,6 @@ class Takers {
   // This doubles each time, since the node may only be slow.
   Ticks patience_with(PeerId node) const;
   bool is_last_resort(PeerId node) const;
-  // The other members that have not said that they are draining, and are not gone.
-  std::size_t count() const;
 
  private:
   std::optional<PeerId> best(const Tried& tried, const Ref& ref, Need need);

@@ -27,9 +27,9 @@ Detector::Node& Detector::node_at(PeerId id) {
   return *nodes_[index];
 }
 
-const Detector::Node* Detector::find_node(PeerId id) const {
+const Detector::Node& Detector::known(PeerId id) const {
   const auto index = static_cast<std::size_t>(id);
-  return index < nodes_.size() ? nodes_[index].get() : nullptr;
+  return index < nodes_.size() && nodes_[index] ? *nodes_[index] : blank_;
 }
 
 Detector::Record* Detector::find(const Party& party) {
@@ -75,63 +75,42 @@ void Detector::probe_now(const Party& party, Ticks late_by) {
   probe_if_due(record);
 }
 
-bool Detector::was_overtaken(PeerId node) const {
-  const Node* known = find_node(node);
-  return known != nullptr && known->link.was_overtaken(context_.ticks);
-}
-
-bool Detector::has_carried(PeerId node) const {
-  const Node* known = find_node(node);
-  return known != nullptr && known->link.has_carried();
-}
-
 Ticks Detector::overdue(const Record& record) const {
   return record.is_linked() ? context_.ticks - std::min(record.due, context_.ticks) : 0;
-}
-
-Ticks Detector::overdue(PeerId node) const {
-  const Node* known = find_node(node);
-  return known == nullptr ? 0 : overdue(known->record);
 }
 
 // A ping that was sent just before a tick is overdue at that tick, but has had no time.
 bool Detector::is_suspect(PeerId node) const {
   const Ticks late = overdue(node);
   if (late == 0 || presumes_alive(node)) return false;
-  return late > 1 || is_late(find_node(node)->record.pinged[kUsualLink]);
+  return late > 1 || is_late(known(node).record.pinged[kUsualLink]);
 }
 
 bool Detector::is_silent_with_an_owner(PeerId node) const {
-  const Node* known = find_node(node);
   const auto is_overdue = [this](const auto& owner) { return overdue(*owner.second) > 1; };
-  return known != nullptr && known->record.due + 1 < context_.ticks &&
-         std::ranges::any_of(known->owners, is_overdue);
+  return known(node).record.due + 1 < context_.ticks &&
+         std::ranges::any_of(known(node).owners, is_overdue);
 }
 
 bool Detector::is_prompt(PeerId node) const {
-  const Node* known = find_node(node);
-  return known != nullptr &&
-         known->prompt_proof > context_.now - context_.length_of(kProbeAfter + 1);
+  return known(node).prompt_proof > context_.now - context_.length_of(kProbeAfter + 1);
 }
 
 // A proof is a round trip old when it comes, and the next one takes another. The probe link must
 // have had its chance, or a block that is only slow would be cut off again and again.
 bool Detector::has_gone_quiet(PeerId node) const {
-  const Node* known = find_node(node);
-  if (known == nullptr || roster_.membership().is_congested(peers_.address(node))) return false;
-  if (is_newly_connected(*known)) return false;
+  if (roster_.membership().is_congested(peers_.address(node))) return false;
+  if (is_newly_connected(known(node))) return false;
   const Ticks for_probe_link = roster_.membership().is_large() ? kBriefly : 0;
-  return overdue(known->record) > kAskAfter + for_probe_link + (2 * known->round_trip);
+  return overdue(node) > kAskAfter + for_probe_link + (2 * known(node).round_trip);
 }
 
 bool Detector::is_unreachable(PeerId node) const {
-  const Node* known = find_node(node);
-  return known != nullptr && known->trouble != Cause::kSilent && known->trouble != Cause::kReset;
+  return known(node).trouble != Cause::kSilent && known(node).trouble != Cause::kReset;
 }
 
 bool Detector::is_backed_up(PeerId node) const {
-  const Node* known = find_node(node);
-  return known != nullptr && known->late_answer > context_.now - context_.settings.timeout;
+  return known(node).late_answer > context_.now - context_.settings.timeout;
 }
 
 // Pongs are slow whoever sends them, so the queue is on this node's own link. More pings, or probe
@@ -151,13 +130,12 @@ bool Detector::is_late(Time pinged) const {
 }
 
 bool Detector::is_probing(PeerId link) const {
-  const Node* node = find_node(peer_at(link));
+  const Node& node = known(peer_at(link));
   const auto is_open = [&](const Record& record) {
     return record.is_linked() && record.pinged[index_of(link)] != kNever;
   };
-  return node != nullptr &&
-         (is_open(node->record) ||
-          std::ranges::any_of(node->owners, [&](const auto& at) { return is_open(*at.second); }));
+  return is_open(node.record) ||
+         std::ranges::any_of(node.owners, [&](const auto& at) { return is_open(*at.second); });
 }
 
 Ticks Detector::most_silence(const Node& node) const {
@@ -171,14 +149,13 @@ Failure Detector::blame(ErrorCode code, PeerId node) const {
   const Failure unjoined{ErrorCode::kNodeUnreachable, Cause::kNotJoined, context_.settings.self};
   if (!roster_.membership().has_joined()) return unjoined;
   // Nor is a node to blame that could not be dialed for most of its silence.
-  const Node* known = find_node(node);
   const Time joined_at = roster_.membership().joined_at();
-  if (code != ErrorCode::kNodeUnreachable && known != nullptr &&
-      joined_at > context_.now - (context_.settings.timeout / 2) && known->absent_since == kNever &&
-      most_silence(*known) > kTicksPerTimeout / 2) {
+  if (code != ErrorCode::kNodeUnreachable &&
+      joined_at > context_.now - (context_.settings.timeout / 2) &&
+      known(node).absent_since == kNever && most_silence(known(node)) > kTicksPerTimeout / 2) {
     return unjoined;
   }
-  return {code, known == nullptr ? Cause::kSilent : known->trouble, peers_.address(node)};
+  return {code, known(node).trouble, peers_.address(node)};
 }
 
 Failure Detector::blame(const Record& record) const {

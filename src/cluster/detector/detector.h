@@ -110,10 +110,7 @@ class Detector {
   // The view has the node down or gone, and it has not answered since.
   bool is_absent(PeerId node) const;
   // When its latest answer of any kind came.
-  Time answered_at(PeerId node) const {
-    const Node* known = find_node(node);
-    return known == nullptr ? Time::min() : known->answered_at;
-  }
+  Time answered_at(PeerId node) const { return known(node).answered_at; }
   // Its kernel does not answer either.
   bool has_bad_path(PeerId node) const;
   // The same, and not only gone: it has then been silent for over half a timeout.
@@ -128,7 +125,7 @@ class Detector {
   bool presumes_alive(PeerId node) const;
   // For how many ticks a proof has been overdue.
   Ticks overdue(const Watch& watch) const { return overdue(watch.record_); }
-  Ticks overdue(PeerId node) const;
+  Ticks overdue(PeerId node) const { return overdue(known(node).record); }
   // A probe has gone unanswered for about a tick. That is a reason to look elsewhere, and no more.
   bool is_suspect(PeerId node) const;
   // The same for a node that is probed only through its owners, and so is never suspect itself:
@@ -146,14 +143,11 @@ class Detector {
   // The last pong on the node's usual link was slow, so that link has a long queue.
   bool is_backed_up(PeerId node) const;
   // A pong on the probe link has lately overtaken a ping on that link.
-  bool was_overtaken(PeerId node) const;
+  bool was_overtaken(PeerId node) const { return known(node).link.was_overtaken(context_.ticks); }
   // Whether the present connection on that link has carried anything.
-  bool has_carried(PeerId node) const;
+  bool has_carried(PeerId node) const { return known(node).link.has_carried(); }
   // See LinkHealth::stalled_for().
-  Ticks stalled_for(PeerId node) const {
-    const Node* known = find_node(node);
-    return known == nullptr ? 0 : known->link.stalled_for(context_.ticks);
-  }
+  Ticks stalled_for(PeerId node) const { return known(node).link.stalled_for(context_.ticks); }
   // Whether a ping is open on that link.
   bool is_probing(PeerId link) const;
   // Says why a party does not answer.
@@ -256,7 +250,9 @@ class Detector {
   };
 
   Node& node_at(PeerId id);
-  const Node* find_node(PeerId id) const;
+  // A node that nothing has dealt with has a blank record.
+  const Node& known(PeerId id) const;
+  bool is_known(PeerId id) const { return &known(id) != &blank_; }
   Record* find(const Party& party);
   Record& start_probing(const Party& party, Time since = kNever);
   Ticks overdue(const Record& record) const;
@@ -306,6 +302,7 @@ class Detector {
   Peers& peers_;
   Roster& roster_;
   std::vector<std::unique_ptr<Node>> nodes_;  // By PeerId.
+  const Node blank_{kSelf};
   List<Record> watched_;
   std::size_t parties_ = 0;   // In `watched_`.
   std::size_t speakers_ = 0;  // The peers that were heard since the last tick.

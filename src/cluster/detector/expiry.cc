@@ -31,7 +31,7 @@ Ticks Detector::end_of_patience(const Record& record) {
 }
 
 bool Detector::fails_now(PeerId node) const {
-  const Ticks end = end_of_patience(find_node(node)->record);
+  const Ticks end = end_of_patience(known(node).record);
   return context_.ticks >= end && (context_.ticks - end) % kPatience == 0;
 }
 
@@ -42,13 +42,11 @@ Ticks Detector::short_expiry(const Watch& watch, Time since) const {
 }
 
 bool Detector::has_timed_out(PeerId node, Time since) const {
-  const Node* known = find_node(node);
-  if (known == nullptr) return false;
-  if (is_hopeless(*known, since)) return true;
+  const Record& record = known(node).record;
+  if (is_hopeless(record.node, since)) return true;
   const Ticks began = context_.tick_at(since);
-  return known->record.is_linked() &&
-         std::min(std::max(began + kPatience, end_of_patience(known->record)),
-                  expiry_if_absent(known->record, since)) <= context_.ticks;
+  return record.is_linked() && std::min(std::max(began + kPatience, end_of_patience(record)),
+                                        expiry_if_absent(record, since)) <= context_.ticks;
 }
 
 bool Detector::is_hopeless(const Node& node, Time since) const {
@@ -57,14 +55,12 @@ bool Detector::is_hopeless(const Node& node, Time since) const {
 }
 
 bool Detector::is_absent(PeerId node) const {
-  const Node* known = find_node(node);
-  if (known != nullptr) return known->absent_since != kNever;
+  if (is_known(node)) return known(node).absent_since != kNever;
   return node != kSelf && roster_.is_absent(peers_.address(node));
 }
 
 bool Detector::is_down(PeerId node) const {
-  const Node* known = find_node(node);
-  return known != nullptr && known->absent_since != kNever && !known->is_gone;
+  return known(node).absent_since != kNever && !known(node).is_gone;
 }
 
 void Detector::look_at_view(Node& node) {
@@ -77,7 +73,7 @@ void Detector::look_at_view(Node& node) {
 
 // The records are collected first, since a failed call may start others.
 void Detector::on_view_changed(PeerId id) {
-  if (find_node(id) == nullptr) return;
+  if (!is_known(id)) return;
   Node& node = node_at(id);
   look_at_view(node);
   std::vector<Record*> records{&node.record};

@@ -22,8 +22,7 @@ bool Detector::is_rationing() const {
 }
 
 bool Detector::presumes_alive(PeerId node) const {
-  const Node* known = is_rationing() ? find_node(node) : nullptr;
-  return known != nullptr && presumes_alive(known->record);
+  return is_rationing() && is_known(node) && presumes_alive(known(node).record);
 }
 
 bool Detector::presumes_alive(const Record& record) const {

@@ -1,5 +1,7 @@
 #include "cluster/detector/roster.h"
 
+#include <ranges>
+
 #include "ownership/holder/shares.h"
 
 namespace plasmid {
@@ -53,15 +55,11 @@ bool Roster::is_absent(const Address& node) const {
   return member != nullptr && member->is_absent();
 }
 
-bool Roster::has_no_second_member(const Address& draining) const {
-  int staying = context_.draining ? 0 : 1;
-  for (const auto& [address, member] : view().members()) {
-    if (address == context_.settings.self) continue;
-    const bool leaves =
-        member.record.has(membership::Record::kDraining | membership::Record::kGone);
-    if (!leaves && address != draining && ++staying == 2) return false;
-  }
-  return membership_.has_joined();
+std::size_t Roster::others_staying(const Address& draining) const {
+  return std::ranges::count_if(std::views::values(view().members()), [&](const Member& member) {
+    return member.record.address != self() && member.record.address != draining &&
+           !member.record.has(membership::Record::kDraining | membership::Record::kGone);
+  });
 }
 
 // A refresh sorts all members, and each owner is then sent them. So a burst of changes in a large

@@ -50,16 +50,20 @@ class Roster final : private membership::ViewLinks {
   std::uint32_t take_first_partner() { return first_partner_++; }
   // Rises with each change of the members or of their states.
   std::uint64_t version() const { return version_; }
+  Time refreshed_at() const { return refreshed_at_; }
   // When a member last became present.
   Time grew_at() const { return grew_at_; }
   // The latest Member::handed_on_at.
   Time last_left_at() const { return last_left_at_; }
   // The peers whose entries have changed in the refreshes since the last call.
   Set<PeerId> take_changed() { return std::exchange(changed_, {}); }
-  // All members but at most one have left, or have said that they are leaving. Silence, or a view
-  // that is not whole yet, never makes this true.
-  // `draining` has said so in a refusal, which may come before the gossip.
-  bool has_no_second_member(const Address& draining = {}) const;
+  // The other members that have not left, nor said that they are leaving. `draining` has said so in
+  // a refusal, which may come before the gossip.
+  std::size_t others_staying(const Address& draining = {}) const;
+  // Silence, or a view that is not whole yet, never makes this true.
+  bool has_no_second_member(const Address& draining = {}) const {
+    return membership_.has_joined() && others_staying(draining) + (context_.draining ? 0 : 1) < 2;
+  }
   // Whether the view has the node down or gone.
   bool is_absent(const Address& node) const;
 
