@@ -102,6 +102,7 @@ These have no fix, and are in the [failure model](../../docs/guarantees.md#failu
 - [A node waited for ever for an address that DNS had dropped](members-waited-for-a-dropped-address.md)
 
 ### Jobs and frees
+- [A scatter raised for a late home that it had already passed over](jobs-scatter-had-one-last-resort.md)
 - [A get raised `ObjectLost` after the last holder was back from retirement](jobs-list-was-older-than-a-member.md)
 - [A free of another cluster's ref returns, and frees nothing](jobs-free-of-another-clusters-ref.md)
 - [A dataset can keep two primaries after its writer's death](datasets-surplus-after-a-writers-death.md)

@@ -46,7 +46,11 @@ class Homes {
     least = too_large;
     ++failures_;
   }
-  void forget_the_full() { full_.clear(); }
+  // Buffers that a late home had stored before it was passed over must then move too.
+  void begin_again() {
+    full_.clear();
+    has_resorted_ = false;
+  }
 
   // Gives new homes to the buffers that were passed over, and returns those. The last resort is the
   // caller's own node, which passes a batch on by itself if it is draining.

@@ -133,7 +133,7 @@ class BatchWriter {
     abandon_saved(session_, results_);
     backlog_ = ScatterOrder(homes_.all());
     kept_here_ = 0;
-    homes_.forget_the_full();
+    homes_.begin_again();
     stopped_.reset();
     send_scatter();
     return true;
