@@ -17,7 +17,7 @@ Status: open.
 
 With the catalog, 17000700165 and 17000700469 failed among 2,000 seeds of `jobs` at 94c47cff. In each a get under a cut answered just after its deadline. Neither is traced, nor are 17000500248 and 20000001885, a late get and a put's `NodeUnreachable`.
 Seed 23000000014 is of the first kind at the commit "Record one more seed with a late gather": each of its seven slices waits a tick for a roll call. The next commit only shifted that seed, and fixed nothing.
-In 20000000273, at ad1e8586, a put on a node that had just restarted and been drained raised at once, without one offer. It is not traced.
+In 20000000273, at ad1e8586, a put on a node that had just restarted and been drained raised at once, without one offer. That node had no proof of its last life's end, so it had not joined, and the error was right. It blamed the drain, and now says that the node has not joined.
 In one more seed of `jobs`, a draining node passed a put on to a removed member that still ran, and then raised `NodeUnreachable`. The cause is not traced.
 In one seed of 1,000 of `job-cases` (18000000939, at "Strike a failed put's numbers from its witnesses' logs" or just before), an orphan outlasted a shortage of room. Each time a holder dropped it, the heir had a new copy made from the other, just before that one dropped it too.
 In 17000005037 and 24000500286 the checker seems to be at fault, which is not proved. At e7ed1529, 4,000 new seeds of `jobs` and as many of `dataset-waves` all passed.

@@ -102,7 +102,7 @@ namespace {
 std::string_view pattern(const Failure& failure) {
   if (failure.is_of_catalog()) return "object {0} needs the catalog at {1}: {2}";
   if (failure.cause == Cause::kTooFewNodes) return "object {0} could not be copied from {1}: {2}";
-  if (failure.cause == Cause::kNotJoined) return "object {0} cannot be looked for from {1}: {2}";
+  if (failure.cause == Cause::kNotJoined) return "object {0} needs other nodes than {1}: {2}";
   if (failure.cause == Cause::kForeignObject) return "object {0} cannot be freed from {1}: {2}";
   if (failure.cause == Cause::kUnlisted)
     return "the holders of object {0} are unknown without {1}; {2}";

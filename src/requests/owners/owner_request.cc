@@ -114,6 +114,9 @@ void ReplicateRequest::answer(std::span<const Failure> failures) {
     if (!failure)
       sources_.empty() ? void(worker_.open_puts().end(id)) : worker_.open_puts().on_stored(id);
     outcomes.push_back({0, has_ended ? ended : failure});
+    // A draining node that has not joined knows of no other to pass the put on to.
+    if (failure.cause == Cause::kDraining && !transfer_.roster().membership().has_joined())
+      outcomes.back().failure.cause = Cause::kNotJoined;
     if (failure.cause != Cause::kTooFewNodes || !wire::has_images(route_.owner) || !share) continue;
     if (const Failure misfit = find_misfit(transfer_)) outcomes.back().failure = misfit;
   }
