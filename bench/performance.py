@@ -44,6 +44,14 @@ WAVES = {
     "notice": "Machines get 30 s of notice; objects have one copy",
     "notice-tls": "The same, encrypted",
 }
+WRITES = {
+    "silent": "40 nodes: a rack falls silent",
+    "leader": "The same, with the leading catalog",
+    "notice": "40 nodes: a tenth get notice",
+    "silent-600": "600 nodes: a rack falls silent, with the leading catalog",
+    "silent-1000": "1,000 nodes: a rack falls silent",
+    "notice-1000": "1,000 nodes: a tenth get notice",
+}
 # A figure is named "SERIES CASE FIGURE". Each of these rows has Plasmid's and then its peers'.
 TRANSFERS = {
     "3 GB between two nodes at 25 Gbit/s, and 5 for a connection": ("pair-25g gbit", {}),
@@ -174,6 +182,18 @@ def waves(results: Results) -> str:
     return table(["`wave`: a tenth of 40 nodes go", *headings], rows)
 
 
+def writes(results: Results) -> str:
+    rows = []
+    for case, title in WRITES.items():
+        wait, calm, scatter, failed = (
+            results[f"writes {case} {figure}"] for figure in ("s", "calm", "scatter", "failed")
+        )
+        counts = [f"{failed.sum():.0f}", str(len(wait))]
+        rows.append([title, cell(calm), cell(wait - calm), cell(scatter), *counts])
+    headings = ["Calm wait, s", "Added, s", "Slowest scatter, s", "Failed calls", "Runs"]
+    return table(["`wave --writes`, with the defaults", *headings], rows)
+
+
 def rates(results: Results, unit: str, titles: dict[str, tuple[str, dict[str, str]]]) -> str:
     rows = []
     for title, (figure, peers) in titles.items():
@@ -222,6 +242,7 @@ def passages(results: Results) -> dict[str, str]:
             "headline": headline(results),
             "jobs": jobs(results),
             "waves": waves(results),
+            "writes": writes(results),
             "runtimes": runtimes(results),
             "transfers": rates(results, "Gbit/s", TRANSFERS),
             "large-objects": large_objects(results),

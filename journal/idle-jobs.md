@@ -28,6 +28,7 @@ With the catalog, at 6ec663c6, ten nodes on loopback gave 5.5 to 6.6 µs for a p
 ## A change of the view
 At first this still woke every steward, and each walked all members. A join cost the node with 3,000 stewards 16 ms.
 Now a steward catches up with the view whenever it is woken. A change wakes only heirs, founders with work in hand, and those that have dealt with the member concerned. A new rack wakes all, since copies then spread.
+In five joins beside 3,000 stewards, the node then used 3.6 to 5.8 ms of CPU in 1.5 s, against 3.7 to 7.2 ms when idle.
 Stewards read the node's own ring: with a snapshot each, the sleepers could have kept thousands of old ones.
 
 Not built: a list of changes in place of the walk over a woken steward's holders. A producer of the main job has dealt with every member, so its 32 stewards all wake, at an estimated 0.1 ms each, at most 20 times a second.

@@ -82,6 +82,12 @@ The fetch granted to a home that the view had as gone, and would not turn while 
 The address is still asked before any verdict, and after 150 ms in any case, since its next life may have the copy.
 The slowest of about 150 such gets fell from 262 to 30 ms on a busy machine. A fetch also takes the steward's word for a holder without asking that one first, so it needs two round trips.
 
+Measured again on a busy machine, the median moved get took 0.40 to 0.62 ms, and a usual one 0.11 to 0.21: **2.3 to 5.2 times, against a goal of 3.** The reader's node used 220 to 270 µs against 70 to 130, and the steward about 100.
+Two round trips in turn make about twice the floor. A reader could remember where a home's objects went, but a drain spreads them over eight nodes, and a miss would cost a third trip. That was not built.
+
+### How soon a notice is heeded
+Producers scattered to all nodes without a pause, and a tenth got SIGTERM. The last payload reached those after 0.16 s with 30 nodes, and after 0.74 s with 100, on four busy cores. The goal is a tenth of the notice, which is 3 s.
+
 ## What each step gained
 | Added to the calm wait, s (failed calls) | A rack falls silent | A tenth get notice |
 |---|--:|--:|
@@ -92,6 +98,25 @@ The slowest of about 150 such gets fell from 262 to 30 ms on a busy machine. A f
 | The same with `--leader` | 0.2 (0) | 0.6 (0) |
 
 No argument landed elsewhere than on a surviving node that its scatter had named.
+
+## At full scale
+These are single runs at 7203773b, with seed 0, on 32 idle cores. No call failed on a survivor in any. From 300 nodes on, each had one worker and each task 64 arguments.
+
+| Nodes, and their links | Wave | Calm wait, s | Added, s | Slowest scatter, and the calm run's, s | Misplaced objects |
+|---|---|--:|--:|---|--:|
+| 40 at 1 Gbit/s | Silent | 4.34 | 0.46 | 1.33, 1.04 | 0 |
+| | Notice | 4.42 | 0.73 | 1.06, 0.73 | 0 |
+| | Silent, with the leader | 4.41 | 1.12 | 1.37, 0.80 | 0 |
+| | Notice, with the leader | 4.35 | 0.67 | 1.03, 0.79 | 0 |
+| 300 at 100 Mbit/s | Silent | 4.64 | 0.34 | 2.07, 1.48 | 0 |
+| | Notice | 4.63 | 0.21 | 1.60, 1.28 | 0 |
+| 600 at 50 Mbit/s | Silent, with the leader | 7.66 | **4.82** | 8.99, 2.72 | 0 |
+| 1,000 at 40 Mbit/s | Silent | 10.70 | **6.04** | 9.35, 3.61 | 7 |
+| | Notice | 10.33 | 1.91 | 3.77, 3.63 | 14 |
+
+The two misses led to [the change for overloaded writers](#an-overloaded-writer). Traces after it fell on a machine whose host took over half of its time, so their times say nothing.
+One silent wave of 600 nodes there failed no call. In one with the leader, producers' first calls were still waiting for their shares when the catalog went, and no share opened for 25 s. By the trace, **those calls failed** and were made again.
+etcd shared the starved cores with 1,200 processes. The benchmark now gives it and the catalogs a higher priority, since they stand for machines of their own. A first put into a job does need the catalog.
 
 ## Wrong guesses
 - **That the view's suspicion was enough to repair.** Among three nodes one observer can hold three rings, so a cut between two others made a node suspect for 5 ms. An owner then left it out of `locations` (seed 987). Hence the owner's own probe.

@@ -45,7 +45,8 @@ The goal is at most 1.5 times the time in 100 shares. These are single runs.
 | One copy | 3.1, 2.9, 5.4 s | 3.8, 3.3, 6.3 s, just before that commit | Met |
 | Two copies | 5.3, 4.7, 9.8 s | 3.2, 2.8, 6.1 s | **Missed: 1.66 times** |
 
-An earlier pair with two copies, on a busier machine, took 8.4 and 7.8 s. Such a drain asks each share's steward twice, once for the last copies and once for the further ones. To keep the first answer is the next thing to try.
+An earlier pair with two copies, on a busier machine, took 8.4 and 7.8 s. Such a drain asked each share's steward twice, once for the last copies and once for the further ones. A primary whose only witness the steward has named now skips the second question.
+That halves the questions, but **its gain in time was not measured**: on a machine at a load of 110, one drain of 32,000 shares took 22 s and lost nothing, and its control failed in its set-up.
 Nothing was lost in any run since the first change. With objects of 1 KB a share still shows: an independent tester drained 14,000 shares in 0.93 s, and 7 in 0.51 s.
 
 ## The decisions

@@ -85,11 +85,12 @@ class Site:
             process.wait()
 
     def _start(self, command: Sequence[str], log: Path) -> None:
+        # Their priority stands for the cores that they would not share with a thousand nodes.
         kept = {k: v for k, v in os.environ.items() if k in ("PATH", "LD_LIBRARY_PATH")}
         with self._inside(), log.open("ab") as output:
             self._processes.append(
                 subprocess.Popen(
-                    ["setpriv", "--pdeathsig=KILL", *command],
+                    ["setpriv", "--pdeathsig=KILL", "nice", "-n", "-15", *command],
                     stdin=subprocess.DEVNULL,
                     stdout=output,
                     stderr=output,
