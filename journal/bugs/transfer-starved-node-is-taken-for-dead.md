@@ -10,5 +10,6 @@ If the view finds such a node down, `locations` also leaves out its cached copy 
 **Cause.** Until a starved node has said that it cannot keep up, its peers cannot tell it from a frozen one. Not every seed was traced.
 
 **What was tried.** [Rationed probes, discounted ticks and that notice](../failure-detector.md) each made it rarer.
+In seed 9000000023 the verdict came 50 ms after a pong, whose ping was `0.9 T` old. Any answer to a question of the last `2 T` now earns 8 more ticks from its arrival. A node that dies is no longer heard, so this delays its verdict only on a path of over `0.6 T`.
 
 **Test.** `test_a_node_that_is_short_of_cpu_is_not_taken_for_dead`, expected to fail, in `make soak`.

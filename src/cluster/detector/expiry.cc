@@ -89,7 +89,8 @@ void Detector::on_view_changed(PeerId id) {
 }
 
 // A slow answer shows a long path, a queue or a busy node, and the next will be slow too. So it
-// earns a reprieve: all the time that is left of a timeout from its question.
+// earns a reprieve: all the time that is left of a timeout from its question, or else enough for
+// a starved node's next round.
 void Detector::note_answer(Node& node, Time asked) const {
   node.answered_at = context_.now;
   // What this node hears outranks the view. But a node may answer an old question as it leaves.
@@ -98,8 +99,11 @@ void Detector::note_answer(Node& node, Time asked) const {
   // A very old answer was held up by a pause or a cut, and says nothing of the next.
   const auto took = static_cast<Ticks>((context_.now - asked) / context_.length_of(1));
   const Ticks way = took < kAskAfter ? std::clamp<Ticks>(took, 1, kMostForDistance) : 0;
+  const Ticks next_round =
+      asked > context_.now - (2 * context_.settings.timeout) ? kConnectWithin : 0;
   node.reprieved_until =
-      std::max(node.reprieved_until, context_.tick_at(asked) + kProbeAfter + kPatience + way);
+      std::max({node.reprieved_until, context_.tick_at(asked) + kProbeAfter + kPatience + way,
+                context_.ticks + next_round});
 }
 
 // Of the node and its owners, but for those that have failed.

@@ -53,6 +53,13 @@ TEST_F(Detection, ABurstOfOldAnswersProvesOnlyTheTimeOfTheirQuestions) {
   }
 }
 
+TEST_F(Detection, ANodeThatHasJustAnsweredAnOldPingHasTimeForItsNextRound) {
+  const wire::NodePong old{now_.time_since_epoch().count(), 1};
+  pass(kProbeAfter + kPatience - 1);
+  hear(1, encoded(old));
+  EXPECT_EQ(ticks_until_failure(call_), kConnectWithin);
+}
+
 TEST_F(Detection, AnAnswerFromBeforeAnyClockProvesNothing) {
   for (Ticks tick = 0; tick < kProbeAfter + kPatience; ++tick, pass(1)) {
     hear(1, encoded(wire::NodePong{std::numeric_limits<std::int64_t>::min() + 1, 1}));
