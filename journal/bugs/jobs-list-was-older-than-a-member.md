@@ -11,4 +11,7 @@ Status: fixed.
 **Fix.** No list is final that was asked for before the latest member became present. That costs one more question for each open search when a node joins or returns.
 A holder that is still in no view when the verdict is due cannot be known, and promise 12j says so.
 
+Seed 17000000189 then showed the same stale list without a new member. A put of a key's own bytes restored a lost object 3 ms after a get had begun, and the get raised three ticks later.
+So in the last four ticks before a verdict, a search now asks the steward at each. One question just before it did not do, since a deadline can jump.
+
 **Test.** `SlowHolders.NoListIsFinalThatIsOlderThanTheLatestMember`.

@@ -386,7 +386,10 @@ Time Search::next_lookup(Time since, const Prospects& swarm) const {
   if (lookup_.is_open() || may_be_beside_owner) return kNever;
   if (answered_ < std::max(since, last_denial_)) return tools_.context.now;
   if (listed_ < answered_) return ask_for_all_at_;
-  const Time refresh = answered_ + tools_.context.length_of(kAskAfter);
+  // A job's lost object can be put again, so a verdict must not rest on a list that is ticks old.
+  const Context& context = tools_.context;
+  const bool is_near = ref_.is_of_job() && deadline(since, swarm) <= context.ticks + kAskAfter;
+  const Time refresh = answered_ + context.length_of(is_near ? 1 : kAskAfter);
   const Time final = final_list_due(since, swarm);
   return listed_ < final ? std::min(refresh, final) : refresh;
 }
