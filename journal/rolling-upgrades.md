@@ -44,4 +44,5 @@ The recipes for Snakemake, Nextflow, cwltool, Apptainer, Slurm and systemd were 
 ## What is not proved
 - The make-believe release changes no behaviour. A real one must keep the old meaning of each default, which only a review and a run against the real last release can show.
 - The simulator has one protocol.
+- The second build has not been timed on a quiet machine.
 - Nothing checks the formats outside `src/wire`: the mailbox page, locks on the store's file, datasets' directories, and the JSON report.

@@ -1,5 +1,6 @@
 """The rules by which a release works beside the one before it. See docs/protocol.md."""
 
+import json
 import shutil
 import sys
 from pathlib import Path
@@ -27,6 +28,11 @@ def layouts_after(directory: Path, *changes: tuple[str, str]) -> dict:
         [header] = [each for each in directory.glob("src/wire/*.h") if old in each.read_text()]
         header.write_text(header.read_text().replace(old, new))
     return wire_layouts.find_layouts(directory)
+
+
+def test_the_layouts_work_beside_those_of_the_last_release(layouts):
+    """`python tools/wire_layouts.py --pin` records them, for a release."""
+    assert wire_layouts.breaches(json.loads(wire_layouts.PINNED.read_text()), layouts) == []
 
 
 def test_what_the_rules_allow_needs_only_a_new_version(layouts, tmp_path):
