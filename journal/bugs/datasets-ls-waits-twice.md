@@ -11,7 +11,7 @@ If the catalog comes back just before the deadline instead, the error can name s
 
 **What was tried.** The later steps no longer wait for members, and none is repeated after the deadline. That left the first of them, which still waits `0.8 T` for the catalog.
 
-**Fix.** The worker gives that step only what is left of `0.9 T`, and two ticks at least. If it gets no answer, it raises for the members that have described nothing. We had thought that the node must be told when the call began.
+**Fix.** The worker gives that step only what is left of `0.9 T`, and two ticks at least. If it gets no answer, it raises, and names both the catalog and the members that have described nothing. We had thought that the node must be told when the call began.
 If the catalog had come back just before the deadline, datasets that were put meanwhile were never asked for, and their sound homes were blamed. The members are now asked once more in any case. Only the promise check's profile `catalog` has shown that part.
 
 **Test.** `test_a_list_has_one_timeout_for_a_silent_holder_and_a_silent_catalog`. It took `1.4 T`.

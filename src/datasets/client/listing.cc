@@ -58,7 +58,12 @@ Result<> seek(Session& session, Homes& unseen, InfoByKey& by_key, Deadline& dead
     wait.timeout = std::min(wait.timeout.value_or(left), left);
     Deadline step(wait);
     const Result<JobListing> saved = list_job(session, wire::kDatasetJob, step, true);
-    if (!saved && saved.error().code == ErrorCode::kTimeout && !deadline.check()) break;
+    if (!saved && saved.error().code == ErrorCode::kTimeout && !deadline.check()) {
+      const auto homes = std::views::values(unseen);
+      return fail(ErrorCode::kNodeUnreachable,
+                  "the catalog or a steward did not answer in time, and " +
+                      std::string(wire::Gap::without({homes.begin(), homes.end()}).text()));
+    }
     if (!saved) return fail(saved.error());
     const Homes unfreed = homes_by_key(saved->refs);
     if (saved->is_whole())
@@ -95,11 +100,11 @@ Result<std::vector<DatasetInfo>> Client::datasets(const Wait& wait) {
   Result<JobListing> saved = list_job(*session, wire::kDatasetJob, deadline);
   InfoByKey by_key;
   if (const auto taken = take_copies(call, by_key, deadline); !taken) return fail(taken.error());
-  if (!saved) {
-    saved.error().results =
-        std::make_shared<PartialList>(PartialList{.datasets = values_of(by_key)});
-    return fail(saved.error());
-  }
+  const auto fail_with_results = [&](Error error) {
+    error.results = std::make_shared<PartialList>(PartialList{.datasets = values_of(by_key)});
+    return fail(std::move(error));
+  };
+  if (!saved) return fail_with_results(saved.error());
   auto unseen = homes_by_key(saved->refs);
   if (!saved->gap) {
     std::erase_if(
@@ -108,7 +113,7 @@ Result<std::vector<DatasetInfo>> Client::datasets(const Wait& wait) {
   std::erase_if(unseen, [&](const auto& entry) { return by_key.contains(entry.first); });
   if (!saved->gap) {
     const Result<> sought = seek(*session, unseen, by_key, deadline, began);
-    if (!sought) return fail(sought.error());
+    if (!sought) return fail_with_results(sought.error());
     const auto homes = std::views::values(unseen);
     saved->gap = wire::Gap::without({homes.begin(), homes.end()});
   }
