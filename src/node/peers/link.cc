@@ -19,10 +19,6 @@ constexpr std::uint64_t kFastRead = 256 * kKiB;
 constexpr int kUsualLargestWindow = 8 * kMiB;
 // Other threads may queue pieces as fast as one sends them, and it has links of its own to read.
 constexpr std::uint64_t kMostWrittenAtOnce = 4 * kMiB;
-// Less is written sooner than another thread could be woken for it.
-constexpr std::uint64_t kLeastToHandOver = 200 * kKiB;
-// A socket has room once it holds half of this, and then takes a whole frame.
-constexpr int kMostUnsentOnFastLink = 640 * kKiB;
 
 // Pings and grants for missing objects are answered without credit, so a peer that asks and never
 // reads could fill the node. Honest backlogs are smaller: dropping 16 million objects is half this.
@@ -30,23 +26,7 @@ constexpr std::size_t kLongestBacklog = 256 * kMiB;
 
 thread_local std::array<std::byte, 64 * kKiB> scratch;
 
-void set_most_unsent(int socket, int bytes) {
-  setsockopt(socket, IPPROTO_TCP, TCP_NOTSENT_LOWAT, &bytes, sizeof bytes);
-}
-
 }  // namespace
-
-Link::~Link() {
-  if (!held_) return;
-  SendThreads::Lock lock = threads_.senders().lock();
-  threads_.senders().remove(lock, descriptor_);
-}
-
-void Link::add_piece(wire::Piece piece, std::uint64_t offset) {
-  payload_bytes_ += piece.payload_size();
-  has_copied_pieces_ = has_copied_pieces_ || piece.needs_ack == 0;
-  held_ ? void(held_->pieces.emplace_back(piece, offset)) : writer().add_piece(piece, offset);
-}
 
 void Link::attach(os::PolledFd socket, Connection opened) {
   used_at_ = attached_at_ = os::now();
@@ -57,7 +37,8 @@ void Link::attach(os::PolledFd socket, Connection opened) {
   if (is_stripe(peer_)) {
     writer().use_long_frames();
     // No message waits behind a stripe's payload, so its socket may take whole frames.
-    set_most_unsent(descriptor_, kMostWrittenAtOnce);
+    const int unsent = kMostWrittenAtOnce;
+    setsockopt(descriptor_, IPPROTO_TCP, TCP_NOTSENT_LOWAT, &unsent, sizeof unsent);
   }
   measure_round_trip();
   unanswered_dial_ = connection_->handshake().is_dialer();
@@ -153,62 +134,15 @@ ssize_t Link::send_frame(const wire::FrameWriter::Unsent& frame) {
   }
 }
 
-// The SendThreads could not tell the Core that they have copied a piece. See copies_below().
-bool Link::hand_over() {
-  if (!threads_.sends_fast() || payload_bytes_ < kLeastToHandOver || has_copied_pieces_)
-    return false;
-  if (!is_stripe(peer_) && !std::exchange(was_handed_over_, true))
-    set_most_unsent(descriptor_, kMostUnsentOnFastLink);
-  const SendThreads::Lock lock = threads_.senders().lock();
-  if (!threads_.senders().add(descriptor_, *this)) return false;
-  threads_.note_handed_over(std::exchange(payload_bytes_, 0));
-  held_ = std::make_unique<Held>();
-  return true;
-}
-
-// False if the SendThreads have given the writer back.
-bool Link::pass_on_held() {
-  SendThreads::Lock lock = threads_.senders().lock();
-  extend(writer().messages(), held_->messages);
-  for (const auto& [piece, offset] : held_->pieces) writer().add_piece(piece, offset);
-  if (writer().backlog() >= kLongestBacklog) threads_.senders().remove(lock, descriptor_);
-  if (!threads_.senders().has(descriptor_)) {
-    held_.reset();
-    return false;
-  }
-  held_->messages.clear();
-  held_->pieces.clear();
-  threads_.note_handed_over(std::exchange(payload_bytes_, 0));
-  return true;
-}
-
-// The reader finds out that the connection has broken.
-Link::Progress Link::send_some(SendThreads::Lock& lock) {
-  const auto unsent = writer().unsent();
-  lock.unlock();
-  const ssize_t count = os::is_writable(descriptor_) ? send_frame(unsent) : 0;
-  if (count < 0) shutdown(descriptor_, SHUT_RDWR);
-  lock.lock();
-  if (count <= 0) return count == 0 ? Progress::kBlocked : Progress::kDone;
-  writer().mark_sent(count);
-  return writer().unsent().empty() ? Progress::kDone : Progress::kMore;
-}
-
 void Link::write() {
   used_at_ = os::now();
-  if (held_ && pass_on_held()) return;
   // The thread that is writing goes on to what has been queued since.
   if (writing_.is_under_way()) return socket_.fd.watch(true, false);
   const int socket = socket_.fd.get();
   if (!connection_->finish_handshake(socket, writer().backlog() > 0)) return host_.on_broken(*this);
   for (std::uint64_t total = 0; !awaits_writable_;) {
     const auto unsent = writer().unsent();
-    if (unsent.empty()) {
-      payload_bytes_ = 0;
-      has_copied_pieces_ = false;
-      break;
-    }
-    if (writer().backlog() < kLongestBacklog && hand_over()) return socket_.fd.watch(true, false);
+    if (unsent.empty()) break;
     ssize_t count = 0;
     if (!writing_.run(threads_.core_lock(), [&] { count = send_frame(unsent); })) return;
     if (count < 0) return host_.on_broken(*this);

@@ -1,6 +1,6 @@
 // Moves bytes between one peer's socket and that peer's Channel. Messages can be queued before
 // there is a socket. Reading and writing release the CoreLock, so another thread may destroy the
-// link in the middle of either. A fast node hands a long queue of payload to its SendThreads.
+// link in the middle of either.
 #pragma once
 
 #include <optional>
@@ -12,7 +12,7 @@
 
 namespace plasmid {
 
-class Link final : public ListHook<Link>, private os::Poller::Handler, private SendThreads::Job {
+class Link final : public ListHook<Link>, private os::Poller::Handler {
  public:
   class Host {
    public:
@@ -30,11 +30,8 @@ class Link final : public ListHook<Link>, private os::Poller::Handler, private S
         store_(store),
         channel_(core, peer, store.bytes()) {}
 
-  ~Link();
-
   PeerId peer() const { return peer_; }
-  Buffer& outbox() { return held_ ? held_->messages : writer().messages(); }
-  void add_piece(wire::Piece piece, std::uint64_t offset);
+  wire::FrameWriter& writer() { return channel_.writer(); }
 
   void attach(os::PolledFd socket, Connection opened);
   Time attached_at() const { return attached_at_; }
@@ -73,21 +70,11 @@ class Link final : public ListHook<Link>, private os::Poller::Handler, private S
   void finish_reading() { reading_.wait(); }
 
  private:
-  // What the Core has queued while the writer is with the SendThreads.
-  struct Held {
-    Buffer messages;
-    std::vector<std::pair<wire::Piece, std::uint64_t>> pieces;
-  };
-
-  wire::FrameWriter& writer() { return channel_.writer(); }
   void on_ready(bool readable, bool writable) override;
   void read();
   // These two are UnlockedIo's work. The second gives -1 if the connection has broken.
   void await_rest_of_frame(std::span<const MutableBytes> places, const os::Received& got);
   ssize_t send_frame(const wire::FrameWriter::Unsent& frame);
-  bool hand_over();
-  bool pass_on_held();
-  Progress send_some(SendThreads::Lock& lock) override;
 
   Host& host_;
   IoThreads& threads_;
@@ -96,10 +83,6 @@ class Link final : public ListHook<Link>, private os::Poller::Handler, private S
   Channel channel_;
   IoThreads::Socket socket_;
   std::optional<Connection> connection_;
-  std::unique_ptr<Held> held_;
-  // Of the pieces that were queued since the writer was last empty.
-  std::uint64_t payload_bytes_ = 0;
-  bool has_copied_pieces_ = false;
   Time attached_at_;
   Time answered_at_ = Time::min();
   Time used_at_;
@@ -109,7 +92,6 @@ class Link final : public ListHook<Link>, private os::Poller::Handler, private S
   int descriptor_ = -1;  // Of `socket_`, for use without the lock.
   bool unanswered_dial_ = false;
   bool is_widened_ = false;
-  bool was_handed_over_ = false;
   bool awaits_writable_ = false;
   // Last, so that they end before anything that they use.
   UnlockedIo reading_;

@@ -65,10 +65,10 @@ Link& Network::link_to_flush(PeerId peer) {
   return link;
 }
 
-Buffer& Network::outbox(PeerId peer) { return link_to_flush(peer).outbox(); }
+Buffer& Network::outbox(PeerId peer) { return link_to_flush(peer).writer().messages(); }
 
 void Network::send_piece(PeerId peer, wire::Piece piece, std::uint64_t offset) {
-  link_to_flush(peer).add_piece(piece, offset);
+  link_to_flush(peer).writer().add_piece(piece, offset);
 }
 
 void Network::disconnect(PeerId peer) {
@@ -109,7 +109,6 @@ bool Network::is_unacknowledged(PeerId link) const {
 }
 
 std::uint64_t Network::copies_below() const {
-  if (threads_.senders().has_jobs()) return 0;
   return keyring_.encrypts ? UINT64_MAX : os::kLeastForSendfile;
 }
 

@@ -15,8 +15,7 @@ namespace {
 constexpr Duration kReviewEvery = std::chrono::milliseconds(5);
 // Bytes a second, in and out together. Below this, slow system calls show only a crowded machine.
 constexpr double kLeastRateForHelpers = 0.4e9;
-constexpr double kLeastRateForSenders = 0.3e9;
-// A link that brings this may be far faster still, and there is no time to find
+// In one direction. A link that carries this may be far faster still, and there is no time to find
 // out step by step.
 constexpr double kRateForAllHelpers = 3.5e9;
 // Of its time, for moving bytes. The rest goes on decisions, which no helper can share. Helpers are
@@ -96,8 +95,8 @@ std::size_t IoThreads::measure_need(Duration elapsed) {
   const double seconds = in_seconds(elapsed);
   const double in = static_cast<double>(std::exchange(read_, 0)) / seconds;
   const double out = static_cast<double>(std::exchange(written_, 0)) / seconds;
-  const double steady_rate = std::min(in, std::exchange(last_rate_, in));
-  sends_fast_ = out >= kLeastRateForSenders;
+  const double steady_rate =
+      std::min(std::max(in, out), std::exchange(last_rate_, std::max(in, out)));
   const double moving = in_seconds(std::exchange(moving_, {})) / seconds;
   const double steady_moving = std::min(moving, std::exchange(last_moving_, moving));
   const double cpu_seconds = static_cast<double>(std::clock()) / CLOCKS_PER_SEC;

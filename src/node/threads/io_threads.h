@@ -14,7 +14,6 @@
 
 #include "base/containers.h"
 #include "node/threads/brief_lock.h"
-#include "node/threads/send_threads.h"
 #include "os/poller.h"
 #include "os/process.h"
 
@@ -134,11 +133,6 @@ class IoThreads {
   CoreLock& core_lock() { return core_lock_; }
   void note_moved(Socket& socket, std::uint64_t read, std::uint64_t written, Duration took);
 
-  SendThreads& senders() { return senders_; }
-  // Whether waking one of those is worth its cost.
-  bool sends_fast() const { return sends_fast_; }
-  void note_handed_over(std::uint64_t bytes) { written_ += bytes; }
-
  private:
   struct Thread {
     explicit Thread(os::Poller& given) : poller(given) {}
@@ -178,8 +172,6 @@ class IoThreads {
   CoreLock core_lock_;
   bool stopping_ = false;
   Thread first_;
-  SendThreads senders_{full_size_ - 1};
-  bool sends_fast_ = is_size_fixed_;
   std::vector<std::unique_ptr<Helper>> helpers_;
 
   List<Socket, Carrying> carrying_;
@@ -187,7 +179,7 @@ class IoThreads {
   std::uint64_t written_ = 0;
   Duration moving_{};  // The time that those took, on all threads.
   Time reviewed_at_;
-  double last_rate_ = 0;  // Of reading.
+  double last_rate_ = 0;  // In the busier direction.
   double last_moving_ = 0;
   double cpu_seconds_ = 0;  // Of the process, at the last review.
   Time helpers_needed_until_;

@@ -11,7 +11,6 @@ from support import (
     KIB,
     MIB,
     PATIENCE_SECONDS,
-    frozen,
     process_status,
     random_buffers,
     random_bytes,
@@ -91,18 +90,3 @@ def test_links_that_break_under_their_threads_cost_no_bytes(crewed, background):
         assert all(bytes(get.result(PATIENCE_SECONDS)) == data for get in gets)
         del gets
         owner.free(ref)
-
-
-def test_a_reader_that_stops_with_payload_on_its_way_holds_up_no_other(crewed, background):
-    holder, stopping, other = map(crewed.connect, range(3))
-    data, delays = random_bytes(24 * MIB), random.Random(0)
-    for _ in range(10):
-        refs = holder.put_many([data, data])
-        get = background(stopping.get, refs[0])
-        time.sleep(delays.random() / 100)
-        with frozen(crewed.nodes[1]):
-            assert bytes(other.get(refs[1], timeout=PATIENCE_SECONDS)) == data
-        assert bytes(get.result(PATIENCE_SECONDS)) == data
-        del get
-        holder.free(refs)
-    wait_until_empty(holder, stopping, other)
