@@ -24,10 +24,11 @@ constexpr Duration kSwarmSlack = milliseconds(1);
 constexpr Duration kFastSwarmSlack = milliseconds(2);
 // A peer that takes longer than this to answer is busy.
 constexpr Duration kPrompt = milliseconds(3);
-// Slack is queueing, in the switch and in the sockets, and a lone read waits behind it. So for
-// kShortFor after a lone read, windows have only this much.
+// Slack is queueing, in the switch and in the sockets, and a lone read waits behind it. So after
+// lone reads, windows have only this much.
 constexpr Duration kShortSlack = std::chrono::microseconds(500);
-constexpr Duration kShortFor = milliseconds(500);
+constexpr Duration kShortForEachRead = milliseconds(20);
+constexpr Duration kShortAtMost = milliseconds(500);
 // Beyond this many bytes a second, several threads take turns at a node, and so little slack would
 // halve the rate.
 constexpr double kFastLink = 1.5e9;
@@ -48,10 +49,13 @@ std::uint64_t largest_window(const Budget& budget, Direction direction, double r
 
 }  // namespace
 
+void Window::note_lone_read() {
+  Time& until = budget_.short_until_;
+  until = std::min(std::max(until, context_.now) + kShortForEachRead, context_.now + kShortAtMost);
+}
+
 std::uint64_t Window::size() const {
-  if (budget_.last_lone_read_ > context_.now - kShortFor) {
-    return size_with(short_slack(budget_.link_rate_));
-  }
+  if (context_.now < budget_.short_until_) return size_with(short_slack(budget_.link_rate_));
   if (direction_ == Direction::kReceiving) return size_with(kSlack);
   return size_with(budget_.link_rate_ > kFastLink ? kFastSendingSlack : kSendingSlack);
 }

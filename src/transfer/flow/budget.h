@@ -56,7 +56,7 @@ class Budget {
   std::array<std::uint64_t, 2> used_{};
   std::uint64_t lent_ = 0;
   std::uint64_t peak_ = 0;
-  Time last_lone_read_ = Time::min();
+  Time short_until_ = Time::min();  // See Window::note_lone_read().
   // The best rate that any window has kept up for several samples. The link is at least as fast.
   double link_rate_ = 0;
 };
@@ -95,8 +95,8 @@ class Window {
   // Follows the rate and the delay that were measured.
   std::uint64_t size() const;
   // More lone reads are likely to follow, so for a while all of the node's windows keep their
-  // queues short.
-  void note_lone_read() { budget_.last_lone_read_ = context_.now; }
+  // queues short. That costs a busy link much of its rate, so each read buys only a little time.
+  void note_lone_read();
   // See CongestionWindow.
   void set_limit(std::optional<std::uint64_t> bytes) { limit_ = bytes; }
   bool has_room() const;

@@ -100,6 +100,20 @@ TEST_F(Windows, ALoneReadInAnyWindowShortensTheQueueForAWhile) {
   EXPECT_EQ(window_.size(), usual);
 }
 
+TEST_F(Windows, ManyLoneReadsShortenItForLongerThanOne) {
+  fill_link(250e6, std::chrono::microseconds(50));
+  const std::uint64_t usual = window_.size();
+  const auto size_after = [&](int reads) {
+    for (int i = 0; i < reads; ++i) window_.note_lone_read();
+    context_.now += std::chrono::milliseconds(200);
+    return window_.size();
+  };
+  EXPECT_EQ(size_after(1), usual);
+  EXPECT_LT(size_after(10'000), usual);
+  context_.now += std::chrono::seconds(1);
+  EXPECT_EQ(window_.size(), usual);
+}
+
 TEST_F(Windows, EvenEmptyPiecesUseUpTheBudget) { EXPECT_GT(Window::cost_of(0), 0); }
 
 TEST_F(Windows, OverduePiecesLeaveTheWindowButNotTheBudget) {
