@@ -16,6 +16,10 @@ constexpr std::int64_t kMostOwed = 2 * kMiB;
 // fifth of the link from one reader, and all of it if there is none.
 constexpr std::uint64_t kCostOfRepair = 32;
 
+// For one peer. Such pieces measure nothing and leave the budget late, so a stream of them fills
+// it.
+constexpr std::uint64_t kMostWithoutAck = 512 * kKiB;
+
 // While the shared queue is full, this many of the peers that wait are pinged at a time.
 constexpr std::size_t kPingedAtOnce = 8;
 constexpr Duration kBeforeFirstPings = std::chrono::milliseconds(10);
@@ -160,7 +164,7 @@ bool Sender::needs_ack(const Outlet& outlet, const wire::Grant& grant, const Cop
   return !outlet.unacknowledged.empty() || grant.stripe != 0 || grant.swarm != wire::SwarmKey{} ||
          grant.yields() || outlet.is_destination || !copy.is_in_memory() ||
          grant.length >= peers_.links().copies_below() ||
-         outlet.copied.bytes() >= outlet.queue_limit.limit() ||
+         outlet.copied.bytes() >= std::min(outlet.queue_limit.limit(), kMostWithoutAck) ||
          !shared_queue_.stays_short(grant.length, window_.size()) ||
          !window_.leaves_room_for_block(grant.length) || !copied_.trusts(outlet.peer);
 }
