@@ -18,11 +18,10 @@ constexpr double kLeastRateForHelpers = 0.4e9;
 // In one direction. A link that carries this may be far faster still, and there is no time to find
 // out step by step.
 constexpr double kRateForAllHelpers = 3.5e9;
-// Of its time, for moving bytes. The rest goes on decisions, which no helper can share. Helpers are
-// kept busier: one that is often idle is woken for single packets, and contends for the lock.
+// Of its time, for moving bytes. The rest goes on decisions, which no helper can share.
 constexpr double kShareOfFirstThread = 0.5;
-constexpr double kShareOfHelper = 0.8;
-// Of a core. On a crowded machine bytes take longer, and more threads would only delay small reads.
+// Of a core, for moving and deciding. A thread that is often idle is woken for single packets, and
+// contends for the lock. On a crowded machine all takes longer, so it must get that much CPU too.
 constexpr double kBusyThread = 0.75;
 constexpr Duration kHelpersStay = std::chrono::seconds(1);
 constexpr Duration kSpareHelperStays = std::chrono::milliseconds(50);
@@ -98,14 +97,15 @@ std::size_t IoThreads::measure_need(Duration elapsed) {
   const double steady_rate =
       std::min(std::max(in, out), std::exchange(last_rate_, std::max(in, out)));
   const double moving = in_seconds(std::exchange(moving_, {})) / seconds;
-  const double steady_moving = std::min(moving, std::exchange(last_moving_, moving));
+  const Duration held = core_lock_.held() - std::exchange(held_, core_lock_.held());
+  const double work = moving + (in_seconds(held) / seconds);
+  const double steady_work = std::min(work, std::exchange(last_work_, work));
   const double cpu_seconds = static_cast<double>(std::clock()) / CLOCKS_PER_SEC;
   const double cores = (cpu_seconds - std::exchange(cpu_seconds_, cpu_seconds)) / seconds;
   if (in + out < kLeastRateForHelpers || carrying_.size() <= 1) return 1;
   if (steady_rate >= kRateForAllHelpers) return full_size_;
   const double first = std::min(moving / kShareOfFirstThread, 1.0);
-  const double filled =
-      std::min(std::max(first, steady_moving / kShareOfHelper), cores / kBusyThread);
+  const double filled = std::min(std::max(first, steady_work / kBusyThread), cores / kBusyThread);
   return std::min(full_size_, 1 + static_cast<std::size_t>(filled));
 }
 

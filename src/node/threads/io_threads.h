@@ -180,8 +180,9 @@ class IoThreads {
   Duration moving_{};  // The time that those took, on all threads.
   Time reviewed_at_;
   double last_rate_ = 0;  // In the busier direction.
-  double last_moving_ = 0;
-  double cpu_seconds_ = 0;  // Of the process, at the last review.
+  double last_work_ = 0;
+  Duration held_{};         // Of the lock, at the last review.
+  double cpu_seconds_ = 0;  // Of the process, likewise.
   Time helpers_needed_until_;
   Time all_needed_until_;
 };
