@@ -50,6 +50,7 @@ Now [a small catalog](catalog.md) records the members, the jobs and what they sa
 | [A reader dials more connections to a fast holder, and depends on none of them](connections.md) | Stands |
 | [Scatters to a busy node take turns, shortest first](scatter-turns.md) | Stands |
 | [With the defaults, a swarm gets two seeders and more slack, and a node fewer threads](dense-with-the-defaults.md) | Stands |
+| [Threads are counted with their decisions, and none exists only to send](dense-with-spread-copies.md) | Stands |
 | [On fast links, a swarm's shares follow the link's best rate, and threads follow their work](fast-links.md) | Stands |
 
 ### Small objects

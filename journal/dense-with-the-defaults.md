@@ -1,6 +1,6 @@
 # With the defaults, a swarm gets two seeders and more slack, and a node fewer threads
 
-2027-01-10. **Stands.** [Fast links](fast-links.md) has the earlier work, in clear text.
+2027-01-10. **Stands.** [Fast links](fast-links.md) has the earlier work, in clear text. [The rule for threads has since changed](dense-with-spread-copies.md), and the second copies did stay on the producer.
 
 ## The problem
 Encrypted and in a job with two copies, `dense` took 3.18 s cold and 2.35 s warm, against [wire limits](README.md#terms) of 1.37 and 0.96. We sampled each link's bytes and each node's CPU time every 0.1 s, and ran `perf` for the length of the clock.

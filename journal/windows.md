@@ -82,7 +82,7 @@ backlogs, as a fraction of what the check allows:
 - A window covers its slack, plus three times what each peer's own latency holds at the rate delivered. Below about 100 Mbit/s the minimum window is larger than that, so slow links did not change.
 - A lone reader is told of as many more blocks as it has seen so far. Swarms did not change, since their source has several subscribers that take turns.
 - A reader's slack is 8 ms, and a sender's is 3 ms.
-- For half a second after a node has sent or answered an express grant, the slack is 0.5 ms. A swarm's shares are always cut from that short window.
+- For half a second after a node has sent or answered an express grant ([now less](dense-with-spread-copies.md#the-decision)), the slack is 0.5 ms. A swarm's shares are always cut from that short window.
   [A fast link keeps 3 ms](verifying.md#what-dense-waited-for-next), since 0.5 ms halved its rate.
 
 What it costs:
