@@ -235,6 +235,7 @@ def runtimes(results: Results) -> str:
 def passages(results: Results) -> dict[str, str]:
     """What goes between the marks of each name."""
     unmeasured = dict.fromkeys(("profiles-commit", "profiles-machine"), "not yet measured")
+    unmeasured["defaults-note"] = ""
     return (
         unmeasured
         | results.facts

@@ -28,7 +28,7 @@ All figures are single runs on 32 idle cores of a Zen 3, without AVX-512. Each r
 | Five threads from the start | 1.34 | | |
 | Both. Lone reads struck this run | 1.75 | | |
 | Four threads, that window, and larger ones for reading | 1.28 to 1.40, five variants | 1.89 to 1.92, four variants | 39 to 40 |
-| Only a link's own thread writes it | 1.56 | | |
+| Only a link's own thread writes it | 1.56; 1.43 and 1.67 on four threads | | |
 
 | Race 2: the three changes below with a share of 0.7, and more slack | Warm, s | Cold, s | The nodes' CPU s, cold |
 |---|---|---|--:|
