@@ -41,7 +41,7 @@ All figures are single runs on 32 idle cores of a Zen 3, without AVX-512. Each r
 | Two hashing threads; a shorter line of scatters | 1.38; 1.46 | | |
 
 ### Threads that only send
-The commit "Write busy links on threads that never wait for the lock" hands a link with 200 KiB of payload queued to a pool of threads, which never take the `CoreLock`. The next commit removes it.
+7fd2668b hands a link with 200 KiB of payload queued to a pool of threads, which never take the `CoreLock`. The next commit removes it.
 **That race's host withheld up to 60 CPU s a run,** so its times say little. Its CPU times all point one way, as did [those of an earlier send thread](io-threads.md).
 
 | Race 3 | Without the pool | With it |
