@@ -22,11 +22,16 @@ New are the profiles `spilled_keys` and `reconnects`, frees of shuffles, and a r
 | 7203773b | 3100 | All 40, two at a time | 1,452 | 1,368,371 | 66 | 396 |
 | 88c324af to ee1bf71d | 3200 | 14, mostly of jobs, keys and the catalog. 8 had no finding | 343 | 615,478 | 7 | 27 |
 | ee1bf71d and 0a3cb980 | 3400 | 15, mostly others. 8 had no finding | 652 | 434,479 | 382 | 205 |
+| 0a3cb980 | 3400 | `catalog` again, with its fault mended | 22 | 57,984 | 1 | 0 |
+| A branch with the new spilling | 3500 | `defaults`, `scarce`, `spilled_keys`, `detached` | 109 | 127,976 | 0 | 1 |
+| A branch with 08c03b36 | 3500 | `flapping`, `crashes` | 90 | 91,107 | 0 | 23 |
+
+No whole pass ran on the final code.
 
 ## Every violation
 | Where | Rule | Cause |
 |---|---|---|
-| `catalog`, 1, 6 and 1 | `catalog_named` | **The product.** The catalog came back late in a `datasets.ls`, which then blamed the sound homes of datasets that had been put meanwhile. 0a3cb980 mends that. **One came after it,** with the catalog back at `0.73 T` under resets, and is not traced. The error has cause, and only names the wrong party |
+| `catalog`, 1, 6, 1 and 1 | `catalog_named` | **The product.** The catalog came back late in a `datasets.ls`, which then blamed the sound homes of datasets that had been put meanwhile. 0a3cb980 mends that. **Two came after it,** with the catalog back at `0.73 T` under resets. Probably the second question to the catalog timed out, which still blames the homes. The error has cause, and only names the wrong party |
 | `joins`, 42 | `unreachable_cause` | **The rule.** A job's scatter named a host that had never been a member, and raised, as 3c says. Only members are passed over. The 39 noisy ones went too |
 | `shuffles`, 3 | `end_in_time` | **The rule.** `store.shuffle` succeeded, after a wait for the catalog and then one for the layout's only holder |
 | `reconnects`, 1 | `error_type` | **The rule.** A rerun in a job with one copy lost its own new pieces with a node, and raised `ObjectLost`. That now needs `copies` failures during the call |
@@ -35,13 +40,15 @@ New are the profiles `spilled_keys` and `reconnects`, frees of shuffles, and a r
 | Four profiles, 20 | `copies_in_time` | **The machine.** Stalls covered 89 to 99% of the idle time in the eight that were printed. They now count as noisy from half a timeout less, which still fails a pass |
 
 ## The noisy findings
-**Two kinds were the product's, and the label had hidden them.** One is [a home that restarts during a scatter](../bugs/jobs-scatter-fails-for-a-restarted-home.md). In the other, a job's scatter raised `NodeUnreachable` with three sound nodes left. One home was late, so its buffers went to the caller's node, which is the last resort. Another home then fell silent before its second copy, the call began again, and it passed over nothing more.
+**Two kinds were the product's, and the label had hidden them.** One is [a home that restarts during a scatter](../bugs/jobs-scatter-fails-for-a-restarted-home.md). In the other, a job's scatter raised `NodeUnreachable` with three sound nodes left. One home was late, so its buffers went to the caller's node, which is the last resort. Another home then fell silent before its second copy, the call began again, and it passed over nothing more. That is fixed in a6dbd6b3.
 Two stress tests with 6,700 scatters among cuts and resets did not meet it. Reading the record's homes beside the client's code gave the order of events, which then failed four times of four. A first try with an object of 2 MiB had passed, probably because its booking waits out the late home before anything is sent.
 
 | Others | What is known |
 |---|---|
 | `copies_made`, 2 | The rule was outdated. Heirs now take over from a suspect, so `locations` can leave out a holder that has been silent for under `T/2`. The rule allows that only while the silence lasts, and the manual says so. **That is looser** |
 | `lost_cause[freed]`, 2 | In one the catalog was cut off for the whole get, which the manual excuses, and the rule now does too. The other is not traced |
+| `lost_cause[key]`, 1 | The product, and harmless. A read's `ObjectLost` named a lost producer, and also one whose overlapping reruns had just freed each other's pieces. Only the first producer is checked against its key. Reruns in sequence do not show it |
+| `flapping` with 08c03b36, 18 | Errors up to `2.06 T` late, all within six seconds in which one node did not answer its own worker either. But that commit lets an old answer earn 8 ticks, and the first of them fits that: a node thawed into a one-way cut. Not settled |
 | `job_call_cause`, about 400 | Most that were printed are `datasets.ls`, often beside storms of resets, with hosts stalled for nearly the whole call. Under a light load, 599 lists of 599 succeeded beside resets every 50 or 300 ms. Not proved to be only the machine |
 | `home_named`, false errors and late errors | Each lies within stalls that could explain it. Not traced one by one |
 
@@ -55,7 +62,7 @@ Of 3,000 seeds of `jobs` at 7203773b, four failed. These were traced, from trace
 
 | Seed | Cause |
 |---|---|
-| 20000000273 | A draining node that the catalog has yet to admit knows no member. So a job's put there fails at once, with "it is being drained", where it should wait to join |
+| 20000000273 | A draining node that the catalog has yet to admit knows no member. So a job's put there fails at once, with "it is being drained", where it should wait to join. Since 0e04544e it says that it has not joined |
 | 17000001123 | The founder was cut from a partner for `0.4 T`, and left it out of a company that the catalog never confirmed. A put then went to that partner and waited for the catalog, though others would have done |
 | 17000001738 | A node's own link was slow and full. A piece counts as moved when the socket takes it, so the link looked idle, and a sound peer was taken for stalled |
 | 17000002446, 17000002916 | The only holder was retired, and had just come back. The tester first took both for wrong answers, and then both for the checker's fault. But in the first, the reader had heard of that holder 0.18 s before its verdict, which 5a1ce88f mends |
