@@ -207,7 +207,6 @@ constexpr std::array kMetrics{
     Metric{"waiting_for_room", "Calls and pushes that wait for room in the store."},
     Metric{"waiting_calls", "Calls of workers that wait for anything."},
     Metric{"late_peers", "Nodes that this one waits for, and that are silent or backed up."},
-    Metric{"busy_microseconds", "Spent on decisions, which one core at a time makes.", kCounter},
     Metric{"failed_reads", "Objects that a worker asked for and got an error for.", kCounter},
     Metric{"refusals_for_room", "Calls of workers that were refused room.", kCounter},
     Metric{
@@ -303,6 +302,10 @@ std::string as_metrics(const Snapshot& snapshot, const Identity& self, Time now)
   text += heading("uptime_seconds", "Since the node started.");
   text += fmt::format(" {}\n", in_seconds(now - self.started));
   for (const auto& [stat, value] : snapshot.stats) {
+    if (stat == "busy_microseconds") {  // Prometheus wants base units.
+      text += heading("busy_seconds_total", "Spent on decisions, one at a time.", "counter");
+      text += fmt::format(" {}\n", in_seconds(std::chrono::microseconds(value)));
+    }
     const auto* metric = std::ranges::find(kMetrics, stat, &Metric::stat);
     if (metric == kMetrics.end()) continue;
     text += metric->is_counter ? heading(fmt::format("{}_total", stat), metric->help, "counter")

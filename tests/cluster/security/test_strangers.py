@@ -53,7 +53,8 @@ def read_to_end(connection: socket.socket) -> bytes:
 
 def counters(store) -> dict:
     """All but the heap, which any connection changes for a moment."""
-    return {key: value for key, value in store.stats().items() if key != "heap_bytes"}
+    restless = ("heap_bytes", "busy_microseconds")  # Even to ask for them changes these.
+    return {key: value for key, value in store.stats().items() if key not in restless}
 
 
 def say_to(node, said: bytes) -> bytes:
