@@ -84,6 +84,7 @@ Their authors sent most of these to the same tester.
 | Under a tenth of the batches may have credit on a full link, and not none (915a8e0f) | **Looser,** by design. The bound on that link's queue stays |
 | A job ends with a store that has connected again (4653b1c4) | Gone with the behaviour. Its successor checks the opposite |
 | The table of messages' sizes gives way to `test_wire_layouts.py` (a4bd6963) | Stricter: it pins offsets, types and enumerators too |
+| Runs are counted in the results that exist (e1168c03), and strangers may change `busy_microseconds` (9f5f8ca6) | As strict. The second is judged from its author's description |
 | The README has two examples, and not three. Small changes of helpers, of the ambushes and of a planted bug | As strict |
 
 The tester's own changes to the promise check's rules are in [that run](promise-check-3.0.md). Nobody else has read them.
