@@ -2,7 +2,7 @@
 
 2027-01-10. An independent tester (a model) ran [the check](../../tests/promises/README.md) on four cores of a machine whose load was 60 to 140, and whose host stole 15 to 35% of the time.
 
-**No pass has ended with `PASS`.** No run showed wrong bytes, lost data, a short list, a hang or a crash. Five kinds of false, misleading or late error were the product's. Deadlines are poorly judged, since in the busy profiles some thread of a host was waiting for a core 15 to 65% of the time.
+**No pass has ended with `PASS`.** No run showed wrong bytes, lost data, a short list, a hang or a crash. Four kinds of false or misleading error were the product's, and one kind of late error is not traced. Deadlines are poorly judged, since in the busy profiles some thread of a host was waiting for a core 15 to 65% of the time.
 
 ## What the check covers
 Its rules cover the five promises of the brief, and those of [the guarantees](../../docs/guarantees.md) but for the following, which only scripted tests or the simulator check.
@@ -26,6 +26,7 @@ New are the profiles `spilled_keys` and `reconnects`, frees of shuffles, and a r
 | A branch with the new spilling | 3500 | `defaults`, `scarce`, `spilled_keys`, `detached` | 109 | 127,976 | 0 | 1 |
 | A branch with 08c03b36 | 3500 | `flapping`, `crashes` | 90 | 91,107 | 0 | 23 |
 | The same | 3500 | `flapping` again, alone | 64 | 47,515 | 2 | 0 |
+| d1c4935d | 3500 | `flapping`, alone | 64 | 53,816 | 1 | 0 |
 
 No whole pass ran on the final code.
 
@@ -38,7 +39,7 @@ No whole pass ran on the final code.
 | `reconnects`, 1 | `error_type` | **The rule.** A rerun in a job with one copy lost its own new pieces with a node, and raised `ObjectLost`. That now needs `copies` failures during the call |
 | `bulk`, 2 | `lost_cause` | **The rule.** A node that had just restarted took an object, and was cut from the reader. It counted as still down, and so as no new failure. Seven noisy ones in `detached` were the same |
 | `catalog`, 379 | Eight rules | **The fault.** All nodes were cut from the catalog between its backup and the swap, so the "old" directory was current, and served. The true one was then rightly refused for good. The swap now waits until the cuts have ended |
-| `flapping` with 08c03b36, 2 | `owner_in_time` | **The product, and not traced.** `OwnerDied` came after `1.30` and `1.36 T`, with stalls of `0.17 T`, from an owner whose faults handed over to each other. That commit lets an old answer earn 8 ticks, and is suspected. A plain thaw into a one-way cut took `0.9 T` with and without it |
+| `flapping`, seed 3500, 2 and 1 | `owner_in_time` | **Not the machine, and not traced.** `OwnerDied` came after `1.30` and `1.36 T`, with stalls of `0.17 T`, from an owner whose faults handed over to each other. We suspected that commit, which lets an old answer earn 8 ticks, but d1c4935d lacks it and took `1.33 T` at the same place. A plain thaw into a one-way cut takes `0.9 T` |
 | Four profiles, 20 | `copies_in_time` | **The machine.** Stalls covered 89 to 99% of the idle time in the eight that were printed. They now count as noisy from half a timeout less, which still fails a pass |
 
 ## The noisy findings
@@ -50,7 +51,7 @@ Two stress tests with 6,700 scatters among cuts and resets did not meet it. Read
 | `copies_made`, 2 | The rule was outdated. Heirs now take over from a suspect, so `locations` can leave out a holder that has been silent for under `T/2`. The rule allows that only while the silence lasts, and the manual says so. **That is looser** |
 | `lost_cause[freed]`, 2 | In one the catalog was cut off for the whole get, which the manual excuses, and the rule now does too. The other is not traced |
 | `lost_cause[key]`, 1 | The product, and harmless. A read's `ObjectLost` named a lost producer, and also one whose overlapping reruns had just freed each other's pieces. Only the first producer is checked against its key. Reruns in sequence do not show it |
-| `flapping` with 08c03b36, 18 | Errors after up to `2.06 T`, all within six seconds in which one node did not answer its own worker either. But that commit lets an old answer earn 8 ticks, and the first of them fits that: a node thawed into a one-way cut. Not settled |
+| `flapping` with 08c03b36, 18 | Errors after up to `2.06 T`, all within six seconds in which one node did not answer its own worker either. The first is at the same place as the violations above |
 | `job_call_cause`, about 400 | Most that were printed are `datasets.ls`, often beside storms of resets, with hosts stalled for nearly the whole call. Under a light load, 599 lists of 599 succeeded beside resets every 50 or 300 ms. Not proved to be only the machine |
 | `home_named`, false errors and late errors | Each lies within stalls that could explain it. Not traced one by one |
 
