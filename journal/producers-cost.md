@@ -1,6 +1,6 @@
 # What is left of a small object's cost is spread thin, and the producers' part sets the time
 
-2027-01-10. **Stands.** It follows [thin exchanges](thin-exchanges.md) and [forwarding](forwarding.md). The goals for `cohort`, and for `crumbs` in clear text, are [missed](#what-it-gained).
+2027-01-10. **Stands.** It follows [thin exchanges](thin-exchanges.md) and [forwarding](forwarding.md). The goals for `crumbs` and `cohort` are [missed](#what-it-gained).
 
 ## The problem
 With the defaults, a producer's node took 63 µs for an object of the lab's sizes, against a goal of 40. `crumbs` took 12.4 to 14.8 s, and `cohort` 4.6 to 5.3.
@@ -50,15 +50,20 @@ A producer's node ran 22,000 instructions of its own for an object, by callgrind
 | Queues for each peer lie inline, and an idle link keeps no buffer | Not measured apart. Allocations: 6.0 an object to 4.6 |
 
 ## What it gained
-These are single runs at full size on 32 cores, encrypted and with two copies. The later commit also has other work on the store's table and on workers' calls.
+These are three alternating runs on 32 cores, warm, in the order in which they ran, with every byte checked. The later commit also has other work on the store's table and on workers' calls.
+During the first run of each, the cores waited over 120 s for their host's.
 
-| | 7203773b | a8fe4c77 | Goal |
+| | 7203773b | d1c4935d | Goal |
 |---|--:|--:|--:|
-| `crumbs`, s; CPU s of the producers' nodes | 14.8; 105 | 13.6; 83 | 12 |
-| `cohort`, the same | 5.0; 32 | 4.4; 23 | 3.7 |
-| `crumbs`, clear text and one copy, s | | 8.1 | 6.6 |
+| `crumbs`, s | 18.3, 13.7, 13.3 | 17.0, 11.9, 13.4 | 12 |
+| `cohort`, s | 6.8, 5.4, 4.5 | 5.7, 4.7, 4.1 | 3.7 |
+| `crumbs`, clear text and one copy, s | | 9.7, 7.3, 8.3 | 6.6 |
+| `plasmid bench producer --nodes 48`, job of two, µs | | 29, 28, 33 | 40; the target allows 14 |
+| Of that, under the lock | | 5.6, 5.2, 6.7 | 10 |
 
-In both runs of `crumbs` the cores waited about 15 s for their host's.
+**The gain in seconds is within the runs' spread.** In another pair of single runs, against a8fe4c77, the producers' nodes went from 105 to 83 CPU seconds in `crumbs`, and from 32 to 23 in `cohort`.
+
+The 63 µs were from a busy machine, so most of the fall to 29 is the machine's. At 7203773b that command gave 25, 20 and 18 µs, but its nodes were also given `--encrypt=false`, after `--encrypt`. We have no encrypted figure for that commit on idle cores.
 
 ## What gained nothing
 Two variants ran either at the same time on the same cores, or on the odd and the even nodes of one cluster. Unless a row says otherwise, they are single runs of `crumbs` on 120 nodes.
