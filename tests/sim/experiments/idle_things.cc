@@ -35,6 +35,28 @@ struct Steps {
   std::map<const void*, std::int64_t> at;
 };
 
+// A call of malloc() or free() is one step: the length of the allocator's own lists is chance.
+class AllocatorSteps {
+ public:
+  bool includes(const void* address) {
+    if (is_inside_) return is_inside_ = library_of(address) == library_of(malloc_);
+    is_inside_ = address == malloc_ || address == free_;
+    return false;
+  }
+
+ private:
+  const void* library_of(const void* address) {
+    const auto [entry, is_new] = libraries_.try_emplace(address);
+    if (is_new) dladdr(address, &entry->second);
+    return entry->second.dli_fbase;
+  }
+
+  const void* const malloc_ = dlsym(RTLD_DEFAULT, "malloc");
+  const void* const free_ = dlsym(RTLD_DEFAULT, "free");
+  std::map<const void*, Dl_info> libraries_;
+  bool is_inside_ = false;
+};
+
 // Both run in a child process, which is stepped through `counted`. So they change nothing here.
 Steps count_steps(const std::function<void()>& prepare, const std::function<void()>& counted) {
   const pid_t child = fork();
@@ -47,13 +69,17 @@ Steps count_steps(const std::function<void()>& prepare, const std::function<void
     _exit(0);
   }
   Steps steps;
+  AllocatorSteps allocator;
   for (int status = 0; waitpid(child, &status, 0) == child && WIFSTOPPED(status);) {
     check(steps.count == 0 || WSTOPSIG(status) == SIGTRAP, "the child does not crash");
     siginfo_t stop{};
     ptrace(PTRACE_GETSIGINFO, child, nullptr, &stop);
-    ++steps.at[stop.si_addr];
-    ++steps.count < kMostSteps ? ptrace(PTRACE_SINGLESTEP, child, nullptr, nullptr)
-                               : kill(child, SIGKILL);
+    if (!allocator.includes(stop.si_addr)) {
+      ++steps.at[stop.si_addr];
+      ++steps.count;
+    }
+    steps.count < kMostSteps ? ptrace(PTRACE_SINGLESTEP, child, nullptr, nullptr)
+                             : kill(child, SIGKILL);
   }
   check(steps.count > 0, "the child gets as far as to be traced");
   return steps;
