@@ -165,9 +165,10 @@ bool Commits::is_witnessed(const Put& put) const {
 
 void Commits::save(Put& put) {
   Jobs& jobs = *cluster_.tools.jobs;
-  for (std::size_t i = 0; i < put.numbers.size(); ++i) {
-    if (!put.outcomes[i]) jobs.publisher().on_saved({directory_.id(), put.numbers[i]});
-  }
+  const std::vector<std::uint64_t> saved = put.successes();
+  for (const std::uint64_t number : saved) jobs.publisher().on_saved({directory_.id(), number});
+  called_saved_.remove_below(jobs.publisher().term_of(directory_.id()).published_below);
+  called_saved_.add(NumberSet::of(saved));
   if (is_witnessed(put)) return answer(put);
   if (!waiter_) waiter_ = std::make_unique<Publisher::Waiter>();
   waiter_->wake = [&jobs, id = directory_.id()] {
@@ -179,11 +180,16 @@ void Commits::save(Put& put) {
   if (cluster_.catalog.away_since() != kNever) seek_witnesses(put);
 }
 
-void Commits::seek_witnesses(Put& put) {
+std::vector<std::uint64_t> Commits::Put::successes() const {
   std::vector<std::uint64_t> saved;
-  for (std::size_t i = 0; i < put.numbers.size(); ++i) {
-    if (!put.outcomes[i]) saved.push_back(put.numbers[i]);
+  for (std::size_t i = 0; i < numbers.size(); ++i) {
+    if (!outcomes[i]) saved.push_back(numbers[i]);
   }
+  return saved;
+}
+
+void Commits::seek_witnesses(Put& put) {
+  const std::vector<std::uint64_t> saved = put.successes();
   const std::size_t most = copies_of(directory_.id()) + 2;
   for (const Address& node :
        cluster_.tools.jobs->publisher().companions(most, cluster_.next_tag() * most))

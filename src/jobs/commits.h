@@ -44,12 +44,15 @@ class Commits {
   // A holder that has refused goes on to report what it lacks.
   void on_holdings(PeerId from, std::span<const wire::Holding> holdings);
   void on_published();
+  // Of unfinished puts, those that the catalog or a witness with no copy may have as saved.
+  const NumberSet& called_saved() const { return called_saved_; }
   void tick();
   bool needs_ticks() const { return !puts_.empty(); }
 
  private:
   struct Put {
     Time began_at() const { return asked_at - std::chrono::milliseconds(request.age_ms); }
+    std::vector<std::uint64_t> successes() const;
 
     wire::Replicate request;
     Time asked_at;
@@ -87,6 +90,7 @@ class Commits {
   Buffer& to_directory_;
   Buffer& to_worker_;
   std::map<wire::Tag, Put> puts_;
+  NumberSet called_saved_;
   Map<HolderIndex, std::uint64_t> lives_;  // As the view has them.
   std::unique_ptr<Publisher::Waiter> waiter_;
 };

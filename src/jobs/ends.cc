@@ -87,8 +87,10 @@ void Jobs::on_freed(Share& share, std::span<const NumberSet::Run> runs) {
 void Jobs::abandon(OwnerId id, std::span<const std::uint64_t> numbers) {
   Share* share = cluster_.shares.find(id);
   if (share == nullptr) return;
-  const Frees::Runs added = frees_.add(*share, NumberSet::of(numbers).runs());
-  frees_.to_record().add(id, added);
+  NumberSet failed = NumberSet::of(numbers);
+  frees_.to_record().add(id, failed.runs());
+  if (Steward* steward = find_steward(id)) failed.remove(steward->commits().called_saved());
+  const Frees::Runs added = frees_.add(*share, failed.runs());
   if (!added.empty()) on_news(*share, added, false);
 }
 

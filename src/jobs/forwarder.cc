@@ -45,22 +45,47 @@ std::shared_ptr<Forwarder::Answer> Forwarder::forward(std::span<const Ref> refs)
   return answer;
 }
 
-// A shuffle's founder keeps the copy that it has staged, so that the bytes cross the network once.
-// See journal/shuffles.md.
+void Forwarder::on_plan(PeerId founder, const wire::In<wire::CopyPlan>& plan) {
+  const auto entry = plans_.try_emplace({founder, plan.route.owner}).first;
+  entry->second.on_plan(plan);
+  if (entry->second.empty()) plans_.erase(entry);
+}
+
+// In crowded stores the copies go where their room is booked. Otherwise a shuffle's founder keeps
+// the copy that it has staged, so that the bytes cross the network once. See journal/shuffles.md.
+Forwarder::Route Forwarder::route_for(const Ref& ref, PeerId founder) {
+  const Address& self = cluster_.context.settings.self;
+  // A draining node has no primary of its own.
+  const bool is_passed_on = founder == kSelf && !cluster_.store.find(ref.id)->primary;
+  Route route{static_cast<std::uint8_t>(copies_of(ref.id.owner) - (is_passed_on ? 0 : 1))};
+  if (const auto plan = plans_.find({founder, ref.id.owner}); plan != plans_.end()) {
+    const auto will_do = [&](const Address& node) {
+      return partners_.will_do(cluster_.peers.id_of(node), route.first);
+    };
+    while (route.first.size() < route.copies) {
+      const std::optional<Address> to = plan->second.next_from(self, will_do);
+      if (!to) break;
+      plan->second.on_ordered(self, *to, Layout(ref.size).footprint());
+      route.first.push_back(cluster_.peers.id_of(*to));
+    }
+  } else if (const Share* share = cluster_.shares.find(ref.id.owner);
+             share != nullptr && share->job.parent != JobId{} && partners_.will_do(founder, {})) {
+    route.first.push_back(founder);
+  }
+  return route;
+}
+
 void Forwarder::add(const Ref& ref, const std::shared_ptr<Answer>& answer) {
-  const std::uint8_t copies = copies_of(ref.id.owner);
-  const Share* share = cluster_.shares.find(ref.id.owner);
-  const PeerId staged_on =
-      share != nullptr && share->job.parent != JobId{} ? answer->founder : kSelf;
-  Batch*& batch = filling_[{copies, staged_on}];
+  const Route route = route_for(ref, answer->founder);
+  Batch*& batch = filling_[route];
   if (batch == nullptr || batch->bytes >= Partners::kBytesInTurn ||
       batch->objects.size() == kMostInBatch) {
     batch = &batches_.emplace_front();
     batch->place = batches_.begin();
-    batch->staged_on = staged_on;
+    batch->route = route;
   }
   enlist(changed_, *batch);
-  batch->objects.push_back({ref, answer, static_cast<std::uint8_t>(copies - 1)});
+  batch->objects.push_back({ref, answer, route.copies});
   batch->bytes += ref.size;
   ++answer->unfinished;
 }
@@ -71,6 +96,9 @@ void Forwarder::on_reset(PeerId node) {
        line != lines_.end() && line->first.first == node; line = lines_.erase(line)) {
     for (const auto& answer : line->second) answer->is_void = true;
   }
+  for (auto plan = plans_.lower_bound({node, {}});
+       plan != plans_.end() && plan->first.first == node;)
+    plan = plans_.erase(plan);
   for (Batch& batch : batches_) {
     batch.attempts.remove_if([&](Attempt& attempt) {
       if (attempt.load.to != node) return false;
@@ -163,8 +191,9 @@ void Forwarder::settle(Batch& batch, const Attempt& attempt) {
   if (refusal) {
     partners_.on_refused(attempt.load, refusal);
   } else {  // A founder was sent no bytes, so its pace says nothing of other partners'.
-    attempt.load.to == batch.staged_on ? partners_.on_needless(attempt.load)
-                                       : partners_.on_stored(attempt.load);
+    const Address& founder = attempt.order->items.front().ref.owner_node;
+    cluster_.peers.address(attempt.load.to) == founder ? partners_.on_needless(attempt.load)
+                                                       : partners_.on_stored(attempt.load);
   }
   if (refusal.cause == Cause::kCrowded && batch.declined < kMostDeclined) ++batch.declined;
   if (has_any) batch.holders.push_back(attempt.load.to);
@@ -178,9 +207,11 @@ bool Forwarder::ask_another(Batch& batch) {
   for (const Attempt& attempt : batch.attempts) {
     if (!attempt.is_hedged) counted.push_back(attempt.load.to);
   }
-  std::optional<Partners::Choice> choice;
-  if (batch.asked.empty() && batch.staged_on != kSelf) choice = partners_.prefer(batch.staged_on);
-  if (!choice) choice = partners_.choose(batch.asked, counted);
+  const std::vector<PeerId>& first = batch.route.first;
+  const std::optional<Partners::Choice> choice =
+      batch.asked.size() < first.size()
+          ? Partners::Choice{first[batch.asked.size()], wire::Keep::kIfRoomy}
+          : partners_.choose(batch.asked, counted);
   if (choice) start(batch, *choice);
   return choice.has_value();
 }

@@ -15,6 +15,7 @@
 #include "jobs/closer.h"
 #include "jobs/partners.h"
 #include "jobs/reports.h"
+#include "ownership/directory/copy_plans.h"
 #include "transfer/push/chain.h"
 
 namespace plasmid::jobs {
@@ -43,6 +44,7 @@ class Forwarder final : public Chain {
   // For objects whose home and founder this node is. REQUIRES: they are some, of one share.
   std::shared_ptr<Answer> forward(std::span<const Ref> refs);
 
+  void on_plan(PeerId founder, const wire::In<wire::CopyPlan>& plan);
   void on_reset(PeerId node);
   void flush();
   bool is_flushed() const { return changed_.empty(); }
@@ -63,9 +65,16 @@ class Forwarder final : public Chain {
     bool is_hedged = false;
   };
 
+  struct Route {
+    std::uint8_t copies = 0;      // To make.
+    std::vector<PeerId> first{};  // They are asked before the partner whose turn it is.
+
+    auto operator<=>(const Route&) const = default;
+  };
+
   // Objects of any founders, which go to the same partners.
   struct Batch : ListHook<Batch> {
-    PeerId staged_on = kSelf;  // The founder, if it is to be asked first.
+    Route route;
     std::vector<Object> objects;
     std::uint64_t bytes = 0;
     std::list<Attempt> attempts;
@@ -75,6 +84,7 @@ class Forwarder final : public Chain {
     std::list<Batch>::iterator place;
   };
 
+  Route route_for(const Ref& ref, PeerId founder);
   void add(const Ref& ref, const std::shared_ptr<Answer>& answer);
   void advance(Batch& batch);
   void settle(Batch& batch, const Attempt& attempt);
@@ -92,7 +102,8 @@ class Forwarder final : public Chain {
   // A queue's answers leave in order.
   std::map<std::pair<PeerId, wire::QueueId>, std::deque<std::shared_ptr<Answer>>> lines_;
   std::list<Batch> batches_;
-  std::map<std::pair<std::uint8_t, PeerId>, Batch*> filling_;  // By copies and `staged_on`.
+  std::map<Route, Batch*> filling_;
+  std::map<std::pair<PeerId, OwnerId>, CopyPlans> plans_;  // By founder and share.
   List<Batch> changed_;
   // A small batch that has had no answer, and is not late. Other small ones go on filling
   // meanwhile.

@@ -21,13 +21,13 @@ Jobs::Jobs(Core& core, WorkerTools& tools)
 // A put whose node dies may leave forwarded objects behind, so their job must be one that can end.
 bool Jobs::may_forward(std::span<const Ref> refs) const {
   const OwnerId id = refs.front().id.owner;
-  const Share* share = cluster_.shares.find(id);
+  const Share* share = refs.front().is_of_job() ? cluster_.shares.find(id) : nullptr;
   const auto is_of_share = [id](const Ref& ref) { return ref.is_of_job() && ref.id.owner == id; };
   return share != nullptr && copies_of(id) > 1 && wire::is_made_by_worker(share->job.id) &&
-         !cluster_.context.draining && std::ranges::all_of(refs, is_of_share);
+         std::ranges::all_of(refs, is_of_share);
 }
 
-bool Jobs::record(std::span<const Ref> refs, bool are_forwarded) {
+bool Jobs::record(std::span<const Ref> refs) {
   auto of_jobs = refs | std::views::filter(&Ref::is_of_job);
   const auto is_reserved = [this](const Ref& ref) {
     const auto found = stewards_.find(ref.id.owner);
@@ -35,6 +35,7 @@ bool Jobs::record(std::span<const Ref> refs, bool are_forwarded) {
            !cluster_.shares.is_freed(ref.id);
   };
   if (!std::ranges::all_of(of_jobs, is_reserved)) return false;
+  const bool are_forwarded = may_forward(refs);
   for (const Ref& ref : of_jobs) {
     Directory& directory = stewards_.at(ref.id.owner)->directory();
     are_forwarded ? directory.record_forwarded(ref, copies_of(ref.id.owner))
@@ -109,6 +110,10 @@ std::optional<bool> Jobs::on_peer_message(PeerId link, const wire::Message& mess
   if (const auto noted = message.as<wire::HoldingsNoted>())
     witness_log_.remove(noted->share, noted->items);
   if (is_contested(cluster_, from, message)) return true;
+  if (const auto plan = message.as<wire::CopyPlan>(); plan && plan->route.kind == RefKind::kOfJob) {
+    forwarder_.on_plan(from, *plan);
+    return true;
+  }
   if (wire::JobPeerKinds::include(message)) return link == from && on_job_message(from, message);
   if (wire::ToOwnerKinds::include(message)) return on_steward_message(link, message);
   if (const auto gone = message.as<wire::OwnerGone>()) {

@@ -49,8 +49,8 @@ class Jobs {
   Steward* find_steward(OwnerId share);
   // Records sealed objects at their homes. False, and records none, if their job has ended or they
   // are not from reserve(). Workers' own objects are passed over.
-  bool record(std::span<const Ref> refs, bool are_forwarded);
-  // Whether their homes can make their further copies. Otherwise a steward does, and commits them.
+  bool record(std::span<const Ref> refs);
+  // Whether their homes make their further copies. Otherwise a steward does, and commits them.
   bool may_forward(std::span<const Ref> refs) const;
   // REQUIRES: this node is its steward.
   Directory& directory_of(OwnerId share) { return stewards_.at(share)->directory(); }
@@ -60,8 +60,8 @@ class Jobs {
   void on_freed(Share& share, std::span<const NumberSet::Run> runs);
   void on_job_ended(JobId job);
   void end(Share& share);
-  // Frees objects of this node's puts that have failed. Nobody has their refs and the catalog does
-  // not have them as saved, so their copies go at once, and the catalog hears whenever it can.
+  // Frees objects of this node's puts that have failed. Nobody has their refs, so their copies go
+  // at once, unless a list might then call them lost. Those wait for the catalog, as in any free.
   void abandon(OwnerId share, std::span<const std::uint64_t> numbers);
   // Its steward has yet to hear of some change to the copies here.
   bool has_unreported(OwnerId share) const {

@@ -53,18 +53,14 @@ std::optional<Partners::Choice> Partners::choose(std::span<const Choice> asked,
     const bool is_good = best && !std::get<0>(*best) && !std::get<1>(*best);
     if (++seen > kMostInLine || (is_good && seen > Ring::kPartners)) return true;
     const wire::RosterEntry& member = ring.members()[place];
-    if (member.health != wire::Health::kUp || member.is_unheard != 0) return false;
     const PeerId node = cluster_.peers.id_of(member.address);
-    if (cluster_.tools.transfer.lateness().is_late(node)) return false;
+    if (!will_do(node, counted)) return false;
     const Partner& partner = partners_[node];
     const bool is_crowded = partner.crowded_until > now;
     const auto was_asked = [&](const Choice& earlier) {
       return earlier.to == node && (!is_crowded || earlier.keep == wire::Keep::kIfItFits);
     };
-    if (partner.full_until > now || std::ranges::any_of(asked, was_asked) ||
-        std::ranges::count(counted, node) > 0 || !is_in_new_rack(member, counted)) {
-      return false;
-    }
+    if (partner.full_until > now || std::ranges::any_of(asked, was_asked)) return false;
     const bool has_turn = node == in_turn_ && bytes_in_turn_ < kBytesInTurn;
     const bool is_slow = partner.slow_until > now ||
                          (was_slow(partner) && partner.open_bytes > 0) ||
@@ -83,11 +79,11 @@ std::optional<Partners::Choice> Partners::choose(std::span<const Choice> asked,
   return Choice{node, is_crowded ? wire::Keep::kIfItFits : wire::Keep::kIfRoomy};
 }
 
-std::optional<Partners::Choice> Partners::prefer(PeerId node) {
+bool Partners::will_do(PeerId node, std::span<const PeerId> counted) const {
   const wire::RosterEntry* member = cluster_.roster.ring().find(cluster_.peers.address(node));
-  if (member == nullptr || member->health != wire::Health::kUp || !is_in_new_rack(*member, {}))
-    return std::nullopt;
-  return Choice{node, wire::Keep::kIfRoomy};
+  return node != kSelf && member != nullptr && member->health == wire::Health::kUp &&
+         member->is_unheard == 0 && !cluster_.tools.transfer.lateness().is_late(node) &&
+         std::ranges::count(counted, node) == 0 && is_in_new_rack(*member, counted);
 }
 
 // One with far less room than another partner misses most of its turns. The view has each member's

@@ -34,10 +34,10 @@ class Partners {
 
   explicit Partners(Cluster& cluster) : cluster_(cluster) {}
 
-  // None of `asked`, and in no rack of `counted` or of this node while another rack is up.
+  // It is up and not late, and in no rack of `counted` or of this node while another rack is up.
+  bool will_do(PeerId node, std::span<const PeerId> counted) const;
+  // One that will do, and is none of `asked`.
   std::optional<Choice> choose(std::span<const Choice> asked, std::span<const PeerId> counted);
-  // A node that has the objects already, if it will do as their first partner.
-  std::optional<Choice> prefer(PeerId node);
   Load begin(const Choice& choice, std::uint64_t bytes);
   // Each load ends in one of these ways.
   void on_stored(const Load& load);

@@ -28,6 +28,12 @@ constexpr std::uint64_t kFreesAlwaysTaken = 16 * kKiB;  // Of one worker's backl
 bool Worker::on_message(const wire::Message& message) {
   if (!owner_ && message.kind != wire::Release::kKind) return false;
   handling_ = message;
+  const bool is_valid = dispatch(message);
+  handling_ = {};  // A request may start another, when the message is long gone.
+  return is_valid;
+}
+
+bool Worker::dispatch(const wire::Message& message) {
   if (wire::JobCallKinds::include(message)) return on_job_request(message);
   if (wire::KeyCallKinds::include(message)) return on_key_request(message);
   if (wire::SaveCallKinds::include(message)) return on_save_request(message);
@@ -200,11 +206,7 @@ bool Worker::on_put(const wire::In<wire::Put>& put) {
     return true;
   }
   copy->mark_live_at(tools_.context.now);
-  const bool is_chained = ref.is_of_job() && tools_.jobs->may_forward(refs);
-  if (ref.is_of_job() && !record_or_refuse(put.tag, refs, is_chained)) return true;
-  if (is_chained) return save_and_forward(put.tag, refs, std::span(&copy, 1), 0);
-  save_here(put.tag, std::span(&copy, 1));
-  return true;
+  return save_here(put.tag, refs, std::span(&copy, 1));
 }
 
 // A job's put takes part in bookings, so that jobs which fill a store with such puts are found out.
@@ -257,14 +259,11 @@ bool Worker::on_seal(const wire::In<wire::Seal>& seal) {
 
   const Address& self = tools_.context.settings.self;
   if (refuse_if_draining(seal.tag, seal.items)) return true;
-  const bool is_chained =
-      tools_.jobs->may_forward(seal.items) && (call == nullptr || !call->must_follow_plan());
-  if (!record_or_refuse(seal.tag, seal.items, is_chained)) return true;
-  if (std::ranges::all_of(seal.items, [&](const Ref& ref) { return ref.home == self; })) {
-    if (is_chained) return save_and_forward(seal.tag, seal.items, *copies, scatter);
-    save_here(seal.tag, *copies);
-    return true;
-  }
+  const bool is_chained = tools_.jobs->may_forward(seal.items);
+  if (call != nullptr) call->on_sealed(seal.items.front().id.owner, is_chained);
+  if (std::ranges::all_of(seal.items, [&](const Ref& ref) { return ref.home == self; }))
+    return save_here(seal.tag, seal.items, *copies, scatter);
+  if (!record_or_refuse(seal.tag, seal.items)) return true;
   const wire::WriteTerm term =
       is_chained ? tools_.jobs->publisher().term_of(seal.items[0].id.owner) : wire::WriteTerm{};
   std::vector<PushOrder::Item> items;
@@ -297,55 +296,11 @@ bool Worker::refuse_if_draining(wire::Tag tag, std::span<const Ref> refs) {
   return true;
 }
 
-bool Worker::record_or_refuse(wire::Tag tag, std::span<const Ref> refs, bool are_forwarded) {
-  if (open_puts_.has_all(refs) && tools_.jobs->record(refs, are_forwarded)) return true;
+bool Worker::record_or_refuse(wire::Tag tag, std::span<const Ref> refs) {
+  if (open_puts_.has_all(refs) && tools_.jobs->record(refs)) return true;
   const Failure ended{ErrorCode::kJobEnded, Cause::kNone, tools_.context.settings.self};
   wire::append(outbox(), wire::Done{tag}, std::vector(refs.size(), wire::Outcome{0, ended}));
   return false;
-}
-
-void Worker::save_here(wire::Tag tag, std::span<const Pin> copies) {
-  if (tools_.context.draining && !copies.empty()) {
-    return pass_on(tag, copies, *tools_.transfer.roster().shares().find(copies.front()->id.owner));
-  }
-  wire::append(outbox(), wire::Done{tag}, make_primaries(copies));
-}
-
-std::vector<wire::Outcome> Worker::make_primaries(std::span<const Pin> copies) {
-  Transfer& transfer = tools_.transfer;
-  const Address& self = tools_.context.settings.self;
-  std::vector<wire::Outcome> outcomes(copies.size());
-  for (std::size_t i = 0; i < copies.size(); ++i) {
-    if (tools_.store.is_within_quota(copies[i]->id.owner, copies[i]->layout().footprint())) {
-      tools_.store.make_primary(copies[i]);
-      copies[i]->set_at_home(true);
-      transfer.leases().publish(copies[i], self, self);
-      open_puts_.on_stored(copies[i]->id);
-    } else {
-      outcomes[i].failure = {ErrorCode::kStoreFull, Cause::kOverQuota, self};
-    }
-  }
-  return outcomes;
-}
-
-// The copies here are only cache. This node is their steward, and answers once it has made all the
-// primaries on others.
-void Worker::pass_on(wire::Tag tag, std::span<const Pin> copies, const Share& share) {
-  const Address& self = tools_.context.settings.self;
-  std::vector<std::uint64_t> numbers;
-  for (const Pin& copy : copies) {
-    copy->mark_visible();  // So it is no new copy to the drain, which leaves it to this call.
-    tools_.transfer.leases().publish(copy, self, self);
-    numbers.push_back(copy->id.number);
-  }
-  for_each_part(numbers, wire::kMostItems, [&](auto part) {
-    tools_.transfer.peers().send(kSelf, wire::Leaving{.route = share.route(), .is_in_service = 1},
-                                 part);
-  });
-  const wire::In<wire::Replicate> request{
-      {.route = share.route(), .tag = tag, .copies = copies_of(share.id), .enough = 1}, numbers};
-  handling_ = {wire::Replicate::kKind, {}};  // The worker's own message may be long gone.
-  start<ReplicateRequest>(tag, request, copies);
 }
 
 bool Worker::on_get_range(const wire::In<wire::GetRange>& get) {

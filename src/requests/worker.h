@@ -103,12 +103,13 @@ class Worker {
   // request has been answered with StoreFull.
   bool take_heap_or_refuse(const wire::Message& request, wire::Tag tag, std::uint64_t bytes);
 
-  // These two answer a call that makes new primaries. The first is false if it has not.
+  // Answers a call that makes new primaries. False if it has not.
   bool refuse_if_draining(wire::Tag tag, std::span<const Ref> refs);
-  void save_here(wire::Tag tag, std::span<const Pin> copies);
-
-  // Records those of them that are a job's. False if that has ended, and the call is answered.
-  bool record_or_refuse(wire::Tag tag, std::span<const Ref> refs, bool are_forwarded = false);
+  // Answers a call whose objects have this node as their home. False for a breach of the protocol.
+  bool save_here(wire::Tag tag, std::span<const Ref> refs, std::span<const Pin> copies,
+                 wire::Tag scatter = 0);
+  // The last step of that on a draining node: the steward makes the primaries that are lacking.
+  bool await_primaries(wire::Tag tag, std::span<const Pin> copies);
 
   // Sends wire::Recall, if a stream has handed over a view since the last one.
   void recall_streamed_views();
@@ -158,6 +159,7 @@ class Worker {
 
  private:
   void send_paged(Extent alias, bool begins);
+  bool dispatch(const wire::Message& message);
   bool on_request(const wire::Message& message);
   bool on_repair_request(const wire::Message& message);
   bool on_job_request(const wire::Message& message);
@@ -176,9 +178,9 @@ class Worker {
   bool on_seal(const wire::In<wire::Seal>& seal);
   std::vector<wire::Outcome> make_primaries(std::span<const Pin> copies);
   bool has_spare_room_for(const Ref& ref);
-  bool save_and_forward(wire::Tag tag, std::span<const Ref> refs, std::span<const Pin> copies,
-                        wire::Tag scatter);
-  void pass_on(wire::Tag tag, std::span<const Pin> copies, const Share& share);
+  // Records those of them that are a job's. False if that has ended, and the call is answered.
+  bool record_or_refuse(wire::Tag tag, std::span<const Ref> refs);
+  void give_way(std::span<const Pin> copies);
   bool on_get_range(const wire::In<wire::GetRange>& get);
   bool on_locate(const wire::In<wire::Locate>& locate);
   bool on_adopt(const wire::Adopt& adopt);

@@ -251,9 +251,7 @@ void Datasets::on_put_loaded(Use& last) {
   std::vector<Pin> copies(batch.size());
   for (std::size_t i = 0; i < batch.size(); ++i) std::tie(refs[i], copies[i]) = batch[i]->seal();
   Worker& worker = *site_.core().workers().at(last.worker);
-  if (worker.owner() != nullptr && worker.record_or_refuse(last.tag, refs)) {
-    worker.save_here(last.tag, copies);
-  }
+  if (worker.owner() != nullptr) worker.save_here(last.tag, refs, copies);
   for (NamedDataset* named : batch) named->touch();
 }
 

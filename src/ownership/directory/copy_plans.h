@@ -39,6 +39,8 @@ class CopyPlans {
     }
   }
 
+  bool empty() const { return left_.empty(); }
+
  private:
   static constexpr std::size_t kMostLegs = 16'384;
 

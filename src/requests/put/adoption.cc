@@ -50,11 +50,9 @@ void Adoption::flush() {
     return fail({ErrorCode::kObjectCorrupt, Cause::kNone, context_.settings.self});
   }
   copy_->mark_live_at(context_.now);
-  mark_answered();  // First, since a draining node goes on under the same tag.
-  if (!worker_.refuse_if_draining(tag_, std::span(&ref_, 1)) &&
-      worker_.record_or_refuse(tag_, std::span(&ref_, 1))) {
-    worker_.save_here(tag_, std::span(&copy_, 1));
-  }
+  mark_answered();  // First, since the call may go on under the same tag.
+  if (!worker_.refuse_if_draining(tag_, std::span(&ref_, 1)))
+    worker_.save_here(tag_, std::span(&ref_, 1), std::span(&copy_, 1));
 }
 
 void Adoption::fail(const Failure& failure) {

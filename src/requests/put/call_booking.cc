@@ -69,9 +69,7 @@ CallBooking::~CallBooking() {
   all_.copying_.erase(whole_.call);
   all_.waiting_.erase(whole_.call);
   send_to_all(wire::Book::Step::kEnd);
-  for (const OwnerId owner : told_of_plan_) {
-    all_.transfer_.peers().send(kSelf, wire::CopyPlan{{owner}, whole_.call}, {});
-  }
+  for (const auto& [peer, plan] : told_of_plan_) all_.transfer_.peers().send(peer, plan, {});
 }
 
 void CallBooking::lapse() {
@@ -118,8 +116,7 @@ void CallBooking::ask(PeerId peer, Part& part) {
   book.round = ++part.round;
   book.bytes = part.bytes;
   book.copy_bytes = part.copy_bytes;
-  // Staging is over before further copies are made, so it can use their room.
-  book.staged_bytes -= std::min(book.staged_bytes, peer == kSelf ? part.copy_bytes : UINT64_MAX);
+  if (peer != kSelf) book.staged_bytes = 0;
   send(peer, book);
   all_.flush_at_ = context.now;
 }
@@ -182,16 +179,23 @@ void CallBooking::adopt(Plan plan) {
   }
 }
 
-bool CallBooking::must_follow_plan() const {
-  return !plan_.legs.empty() && std::ranges::any_of(parts_ | std::views::values, &Part::is_crowded);
-}
-
-void CallBooking::tell_plan_to(OwnerId owner) {
-  if (!must_follow_plan() || std::ranges::count(told_of_plan_, owner) > 0) return;
-  told_of_plan_.push_back(owner);
-  for_each_part(plan_.legs, wire::kMostItems, [&](auto legs) {
-    all_.transfer_.peers().send(kSelf, wire::CopyPlan{{owner}, whole_.call}, legs);
-  });
+// With room to spare no plan is told, so that quick partners get more.
+void CallBooking::tell_plan_to(OwnerId owner, bool is_forwarded) {
+  if (std::exchange(planned_for_, owner) == owner ||
+      std::ranges::none_of(parts_ | std::views::values, &Part::is_crowded)) {
+    return;
+  }
+  Peers& peers = all_.transfer_.peers();
+  std::map<PeerId, std::vector<wire::CopyPlan::Leg>> by_maker;
+  for (const auto& leg : plan_.legs)
+    by_maker[is_forwarded ? peers.id_of(leg.home) : kSelf].push_back(leg);
+  // A plan that is routed to a job's share is for the Forwarder. Any other goes to a Directory.
+  const wire::CopyPlan plan{{owner, {}, is_forwarded ? RefKind::kOfJob : RefKind::kOfWorker},
+                            whole_.call};
+  for (const auto& [maker, legs] : by_maker) {
+    told_of_plan_.emplace_back(maker, plan);
+    for_each_part(legs, wire::kMostItems, [&](auto part) { peers.send(maker, plan, part); });
+  }
 }
 
 void CallBooking::on_answer(PeerId peer, const wire::In<wire::Booked>& booked) {

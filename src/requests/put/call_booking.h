@@ -36,10 +36,8 @@ class CallBooking {
   ~CallBooking();
 
   bool has_begun() const { return has_begun_; }
-  // Its further copies must go where it has booked them. Elsewhere homes choose better.
-  bool must_follow_plan() const;
-  // The call has sealed objects of that owner, which will make their further copies.
-  void tell_plan_to(OwnerId owner);
+  // The call has sealed objects of that owner. It makes their further copies, or their homes do.
+  void tell_plan_to(OwnerId owner, bool is_forwarded);
   // Gives back what is left. REQUIRES: has_begun()
   void lapse();
   // Asks again where that or a reset has ended the booking.
@@ -84,7 +82,8 @@ class CallBooking {
   Time tell_at_;
   std::map<PeerId, Part> parts_;
   Plan plan_;
-  std::vector<OwnerId> told_of_plan_;
+  OwnerId planned_for_{};
+  std::vector<std::pair<PeerId, wire::CopyPlan>> told_of_plan_;
   bool has_news_ = false;    // Of the nodes' room, since the last plan.
   bool is_crowded_ = false;  // The plan has copies where it turns out that they crowd readers.
   bool is_refused_ = false;

@@ -207,7 +207,6 @@ std::optional<std::vector<Pin>> Drafts::seal(std::span<const Ref> refs) {
     copy->mark_whole();
     copy->mark_live_at(context_.now);
   }
-  if (auto* call = worker_.find_request<Scatter>(scatter_)) call->on_sealed(refs.front().id.owner);
   return copies;
 }
 

@@ -35,9 +35,8 @@ class Scatter final : public Request,
   void add(Drafts& drafts);
   // Whether nothing of the call is staged before this batch.
   bool is_first(const Drafts& drafts) const { return !is_sending() && &drafts_.front() == &drafts; }
-  bool must_follow_plan() const { return booking_ && booking_->must_follow_plan(); }
-  void on_sealed(OwnerId owner) {
-    if (booking_) booking_->tell_plan_to(owner);
+  void on_sealed(OwnerId owner, bool is_forwarded) {
+    if (booking_) booking_->tell_plan_to(owner, is_forwarded);
   }
   // A staged batch has been sealed, and has been stored or has failed.
   void on_sending() { ++sending_; }

@@ -256,6 +256,59 @@ TEST_F(Forwarding, AListHasAnUnpublishedPutWhoseFounderAndHoldersAreLostInTurn) 
   EXPECT_EQ(lister.lost.front().id, ref.id);
 }
 
+// The home has restarted, so it is no witness. Node 2 logs the put, and has no copy.
+TEST_F(Forwarding, AListCallsNothingLostThatOnlyAWitnessOfAFailedPutRemembers) {
+  begin(3);
+  finish(seal(kFounder));
+  cluster_->pass(kTimeout / 4);
+  founder().is_cut_from_catalog = true;
+  cluster_->restart(kHome);
+  cluster_->pass(kTimeout / 2);
+  cluster_->is_stalled = [](int from, int to) { return from == kHome && to == 2; };
+  const Ref ref = seal(kHome);
+  ASSERT_FALSE(await<wire::Done>().items.front().failure);
+  cluster_->is_stalled = [](int from, int to) { return from == 2 || (from == kHome && to == 2); };
+  say(wire::Replicate{wire::route_of(ref), ++tag_, 2}, Items<wire::Replicate>{ref.id.number});
+  ASSERT_TRUE(cluster_->pass_until(kTimeout, [&] { return sent(wire::Committed::kKind) > 0; }));
+  ASSERT_EQ(holders_of(ref), (std::set{kFounder, kHome}));
+  founder().core().end_worker(worker_);
+  cluster_->pass(kTimeout / 20);
+  cluster_->kill(kFounder);
+  cluster_->is_stalled = {};
+  cluster_->pass(4 * kTimeout);
+  (*cluster_)[2].say(wire::ListRefs{99, job_});
+  cluster_->finish(2, 99);
+  for (const Ref& lost : (*cluster_)[2].lost) EXPECT_NE(lost.id, ref.id);
+}
+
+TEST_F(Forwarding, ADrainingFounderForwardsAllCopiesAndCommitsNone) {
+  begin(5);
+  finish(seal(kFounder));
+  say(wire::Drain{++tag_, wire::Drain::kStart});
+  for (const int home : {kFounder, kHome}) {
+    const Ref ref = seal(home);
+    finish(ref);
+    EXPECT_EQ(holders_of(ref).size(), 2U);
+    EXPECT_FALSE(holders_of(ref).contains(kFounder));
+  }
+  EXPECT_EQ(sent(wire::Commit::kKind), 0U);
+}
+
+TEST_F(Forwarding, AHomeFollowsItsFoundersPlanUntilThatEnds) {
+  begin(6);
+  const Ref first = seal(kHome);
+  const int usual = finish(first);
+  const int booked = usual == 5 ? 4 : 5;
+  const wire::CopyPlan plan{wire::route_of(first), 1};
+  Peers& peers = founder().core().transfer().peers();
+  const std::array legs{wire::CopyPlan::Leg{node(kHome), node(booked), 0, kMiB}};
+  peers.send(peers.id_of(node(kHome)), plan, legs);
+  EXPECT_EQ(finish(seal(kHome)), booked);
+  peers.send(peers.id_of(node(kHome)), plan, {});
+  EXPECT_EQ(finish(seal(kHome)), usual);
+  EXPECT_EQ(sent(wire::Commit::kKind), 0U);
+}
+
 TEST_F(Forwarding, AMemberThatHasAnsweredACloserConfirmsNoMoreUntilTheNextTerm) {
   begin(3);
   const Ref ref = seal(kHome);
