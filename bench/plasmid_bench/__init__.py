@@ -42,6 +42,7 @@ from plasmid_bench.scenarios import (
     repair,
     restart,
     shuffle,
+    spill,
     under_dask,
     waits,
     wave,
@@ -76,6 +77,7 @@ _SCENARIOS = {
     "links": links,
     "memory": memory,
     "overlap": overlap,
+    "spill": spill,
     "shuffle": shuffle,
     "dask": under_dask,
     "faults": faults,
@@ -88,7 +90,7 @@ def main(argv: Sequence[str]) -> int:
     options, node_options = _parser().parse_known_args(argv)
     if not {"--encrypt", "--no-encrypt"} & {option.partition("=")[0] for option in node_options}:
         # The main job runs as its user must. The other scenarios isolate one cost each.
-        with_defaults = ("job", "shuffle", "producer", "every-call")
+        with_defaults = ("job", "shuffle", "producer", "every-call", "spill")
         if options.scenario in with_defaults or getattr(options, "writes", False):
             node_options.insert(0, "--encrypt")
         else:
