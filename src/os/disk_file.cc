@@ -4,28 +4,26 @@
 #include <linux/magic.h>
 #include <sys/statfs.h>
 #include <sys/statvfs.h>
+#include <sys/syscall.h>
 #include <sys/uio.h>
+#include <unistd.h>
 
 #include <algorithm>
+#include <array>
 #include <climits>
 #include <cstdlib>
 #include <filesystem>
 
+#include "base/check.h"
 #include "base/units.h"
 #include "os/fd.h"
 
 namespace plasmid::os {
 namespace {
 
-// As pwritev, but about a MiB at a time, which the device then writes while the next is copied.
-ssize_t write_some(int file, iovec* parts, int count, off_t offset) {
-  int taken = 0;
-  for (std::size_t left = kMiB; taken < count && left > 0; ++taken)
-    left -= parts[taken].iov_len = std::min(parts[taken].iov_len, left);
-  const ssize_t written = pwritev(file, parts, taken, offset);
-  if (written > 0) sync_file_range(file, offset, written, SYNC_FILE_RANGE_WRITE);
-  return written;
-}
+constexpr std::uint64_t kDirectBlock = 4 * kKiB;  // Direct reads are of whole ones, aligned.
+constexpr std::size_t kMostReads = 64;            // At the device at once.
+constexpr std::uint64_t kStagingBytes = 2 * kMiB;
 
 }  // namespace
 
@@ -53,35 +51,11 @@ bool is_in_memory(int file) {
 
 DiskFile::DiskFile(Fd file, MutableBytes memory) : file_(std::move(file)), memory_(memory) {
   posix_fadvise(file_.get(), 0, 0, POSIX_FADV_RANDOM);
+  if (syscall(SYS_io_setup, kMostReads, &reads_) != 0) reads_ = 0;
 }
 
-// Spans that are neighbours in the file share a system call.
-template <class Move>
-bool DiskFile::move_all(Spans spans, MutableBytes memory, Move move) {
-  std::vector<iovec> parts;
-  for (std::uint64_t done = 0; !spans.empty();) {  // So much of the first span.
-    parts.clear();
-    const std::uint64_t start = spans.front().in_file + done;
-    for (std::uint64_t end = spans.front().in_file; const auto& [in_file, in_memory] : spans) {
-      if (in_file != end || parts.size() == IOV_MAX) break;
-      const MutableBytes rest = in_memory.of(memory).subspan(parts.empty() ? done : 0);
-      parts.push_back({rest.data(), rest.size()});
-      end += in_memory.length;
-    }
-    const ssize_t count =
-        move(file_.get(), parts.data(), static_cast<int>(parts.size()), static_cast<off_t>(start));
-    if (count < 0 && errno == EINTR) continue;
-    if (count < 0) return false;
-    if (count == 0 && parts.front().iov_len > 0) {
-      errno = ENODATA;  // Something has cut the file short.
-      return false;
-    }
-    for (done += count; !spans.empty() && done >= spans.front().in_memory.length;) {
-      done -= spans.front().in_memory.length;
-      spans = spans.subspan(1);
-    }
-  }
-  return true;
+DiskFile::~DiskFile() {
+  if (reads_ != 0) syscall(SYS_io_destroy, reads_);
 }
 
 bool DiskFile::write(Spans spans) { return write_from(memory_, spans); }
@@ -95,56 +69,121 @@ bool DiskFile::write_zeros(Extent range) {
   return write_from(zeros, spans);
 }
 
-// Only fdatasync reaches the pages of a file in an overlay, the records of the file's new blocks,
-// and the device's own cache. Any of those may be what fails.
+// Spans that are neighbours in the file share a system call, of about a MiB. The device writes that
+// while the next is copied. Only fdatasync reaches the pages of a file in an overlay, the records
+// of the file's new blocks, and the device's own cache. Any of those may be what fails.
 bool DiskFile::write_from(MutableBytes memory, Spans spans) {
-  const bool written = move_all(spans, memory, write_some) && fdatasync(file_.get()) == 0;
+  std::vector<iovec> parts;
+  for (std::uint64_t done = 0; !spans.empty();) {  // So much of the first span.
+    parts.clear();
+    const std::uint64_t start = spans.front().in_file + done;
+    for (std::uint64_t end = start; const auto& [in_file, in_memory] : spans) {
+      const std::uint64_t from = parts.empty() ? done : 0;
+      if (in_file + from != end || parts.size() == IOV_MAX || end - start == kMiB) break;
+      const std::uint64_t length = std::min(in_memory.length - from, start + kMiB - end);
+      parts.push_back({memory.data() + in_memory.offset + from, length});
+      end += length;
+    }
+    const auto at = static_cast<off_t>(start);
+    const ssize_t count = pwritev(file_.get(), parts.data(), static_cast<int>(parts.size()), at);
+    if (count < 0 && errno == EINTR) continue;
+    if (count < 0) break;
+    if (count > 0) sync_file_range(file_.get(), at, count, SYNC_FILE_RANGE_WRITE);
+    for (done += count; !spans.empty() && done >= spans.front().in_memory.length;) {
+      done -= spans.front().in_memory.length;
+      spans = spans.subspan(1);
+    }
+  }
+  const bool written = spans.empty() && fdatasync(file_.get()) == 0;
   drop_cached();
   return written;
 }
 
-// The kernel is told of them all first, so that the device has more than one to work on.
+// The page cache would cost more than the device does. Some file systems insist on it, or on larger
+// blocks.
 bool DiskFile::read(Spans spans, std::uint64_t series) {
-  for (const auto& [in_file, in_memory] : spans) {
-    if (in_memory.length == 0) continue;  // Which would mean the whole file.
-    posix_fadvise(file_.get(), static_cast<off_t>(in_file), static_cast<off_t>(in_memory.length),
-                  POSIX_FADV_WILLNEED);
-  }
-  const bool read = read_staged(spans, series);
-  drop_cached();
-  return read;
+  if (staging_.bytes().empty()) staging_ = Mapping::scratch(kStagingBytes).value_or(Mapping());
+  const bool is_direct = may_be_direct_ && fcntl(file_.get(), F_SETFL, O_DIRECT) == 0;
+  bool has_read = !staging_.bytes().empty();
+  Spans left = spans;
+  for (std::uint64_t done = 0; has_read && !left.empty();) has_read = read_some(left, done, series);
+  is_direct ? void(fcntl(file_.get(), F_SETFL, 0)) : drop_cached();
+  may_be_direct_ = is_direct && (has_read || errno != EINVAL);
+  return is_direct && !may_be_direct_ ? read(spans, series) : has_read;
 }
 
-// A system call that hangs cannot be taken back, so it reads into a buffer, and never into the
-// store.
-bool DiskFile::read_staged(Spans spans, std::uint64_t series) {
-  constexpr std::uint64_t kStagingBytes = 256 * kKiB;
-  staging_.resize(kStagingBytes);
-  std::vector<FileSpan> staged;
-  std::vector<std::uint64_t> places;
-  for (std::uint64_t done = 0; !spans.empty();) {  // So much of the first span.
-    staged.clear();
-    places.clear();
-    for (std::uint64_t filled = 0; !spans.empty() && filled < kStagingBytes;) {
-      const auto& [in_file, in_memory] = spans.front();
-      const std::uint64_t length = std::min(in_memory.length - done, kStagingBytes - filled);
-      staged.push_back({in_file + done, {filled, length}});
-      places.push_back(in_memory.offset + done);
-      filled += length;
-      done += length;
-      if (done < in_memory.length) continue;
-      spans = spans.subspan(1);
-      done = 0;
+// `done` is how much of the first span has been read. A read that hangs cannot be taken back, so it
+// goes into a buffer, and never into the store.
+bool DiskFile::read_some(Spans& spans, std::uint64_t& done, std::uint64_t series) {
+  struct Part {
+    std::size_t read;
+    std::uint64_t skipped;
+    MutableBytes place;
+  };
+  const auto base = reinterpret_cast<std::uint64_t>(staging_.bytes().data());
+  std::vector<iocb> reads;
+  std::vector<Part> parts;
+  for (std::uint64_t filled = 0;
+       !spans.empty() && reads.size() < kMostReads && filled < kStagingBytes;) {
+    const std::uint64_t at = spans.front().in_file + done;
+    const auto first_of = [](const iocb& read) { return std::uint64_t(read.aio_offset); };
+    if (reads.empty() || at < first_of(reads.back()) ||
+        at > first_of(reads.back()) + reads.back().aio_nbytes) {
+      iocb& read = reads.emplace_back();
+      read.aio_fildes = file_.get();
+      read.aio_buf = base + filled;
+      read.aio_offset = static_cast<std::int64_t>(at / kDirectBlock * kDirectBlock);
     }
-    if (!move_all(staged, staging_, preadv)) return false;
-    const std::lock_guard lock(landing_);
-    errno = ETIMEDOUT;
-    if (series != series_) return false;
-    for (std::size_t i = 0; i < staged.size(); ++i) {
-      copy_bytes(staged[i].in_memory.of(Bytes(staging_)), memory_.subspan(places[i]));
-    }
+    iocb& read = reads.back();
+    const Extent& whole = spans.front().in_memory;
+    const std::uint64_t skipped = at - first_of(read);
+    const std::uint64_t length = std::min<std::uint64_t>(
+        whole.length - done, read.aio_nbytes + kStagingBytes - filled - skipped);
+    const std::uint64_t more =
+        std::max<std::uint64_t>(round_up(skipped + length, kDirectBlock), read.aio_nbytes) -
+        read.aio_nbytes;
+    read.aio_nbytes += more;
+    filled += more;
+    parts.push_back({reads.size() - 1, skipped, memory_.subspan(whole.offset + done, length)});
+    if ((done += length) < whole.length) continue;
+    spans = spans.subspan(1);
+    done = 0;
+  }
+  read_all(reads);
+  const std::lock_guard lock(landing_);
+  for (const auto& [index, skipped, place] : parts) {
+    const auto count = static_cast<std::int64_t>(reads[index].aio_data);
+    // ENODATA if something has cut the file short.
+    errno = series != series_ ? ETIMEDOUT : count < 0 ? static_cast<int>(-count) : ENODATA;
+    if (series != series_ || count < 0 ||
+        (!place.empty() && std::cmp_less(count, skipped + place.size())))
+      return false;
+    copy_bytes(Bytes(staging_.bytes()).subspan(reads[index].aio_buf - base + skipped, place.size()),
+               place);
   }
   return true;
+}
+
+// Leaves in each one's `aio_data` the bytes that were read, or the negative of an error.
+void DiskFile::read_all(std::span<iocb> reads) {
+  std::array<iocb*, kMostReads> all{};
+  std::ranges::transform(reads, all.begin(), [](iocb& read) { return &read; });
+  const long taken =
+      reads_ == 0 ? 0 : std::max(syscall(SYS_io_submit, reads_, reads.size(), all.data()), 0L);
+  for (iocb& read : reads.subspan(taken)) {
+    const iovec into{reinterpret_cast<void*>(read.aio_buf), read.aio_nbytes};
+    const ssize_t count = preadv(file_.get(), &into, 1, read.aio_offset);
+    read.aio_data = count < 0 ? -errno : count;
+  }
+  std::array<io_event, kMostReads> events{};
+  for (long left = taken; left > 0;) {
+    const long ended = syscall(SYS_io_getevents, reads_, left, left, events.data(), nullptr);
+    check(ended >= 0 || errno == EINTR, "reads that have begun can be awaited");
+    for (const io_event& event : std::span(events).first(std::max(ended, 0L))) {
+      reinterpret_cast<iocb*>(event.obj)->aio_data = event.res;
+      --left;
+    }
+  }
 }
 
 void DiskFile::abandon_reads() {

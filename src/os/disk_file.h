@@ -2,6 +2,8 @@
 // leaves nothing in the page cache either: what is spilled must stop costing memory.
 #pragma once
 
+#include <linux/aio_abi.h>
+
 #include <cstdint>
 #include <mutex>
 #include <span>
@@ -10,6 +12,7 @@
 
 #include "base/bytes.h"
 #include "os/fd.h"
+#include "os/mapping.h"
 
 namespace plasmid::os {
 
@@ -24,6 +27,9 @@ class DiskFile {
   using Spans = std::span<const FileSpan>;
 
   DiskFile(Fd file, MutableBytes memory);
+  DiskFile(const DiskFile&) = delete;
+  DiskFile& operator=(const DiskFile&) = delete;
+  ~DiskFile();
 
   // These block, and give false with errno. A write has reached the device when it returns.
   bool write(Spans spans);
@@ -37,16 +43,17 @@ class DiskFile {
   void abandon_reads();
 
  private:
-  template <class Move>
-  bool move_all(Spans spans, MutableBytes memory, Move move);
   bool write_from(MutableBytes memory, Spans spans);
-  bool read_staged(Spans spans, std::uint64_t series);
+  bool read_some(Spans& spans, std::uint64_t& done, std::uint64_t series);
+  void read_all(std::span<iocb> reads);
   void drop_cached();
 
   Fd file_;
   MutableBytes memory_;
-  Buffer staging_;
-  std::mutex landing_;  // Held to change the series, or to copy from `staging_`.
+  Mapping staging_;
+  bool may_be_direct_ = true;
+  aio_context_t reads_ = 0;  // Zero if the system has none to give.
+  std::mutex landing_;       // Held to change the series, or to copy from `staging_`.
   std::uint64_t series_ = 0;
 };
 
