@@ -21,8 +21,10 @@ constexpr std::uint64_t kMostBytesErased = 256 * kMiB;
 constexpr std::size_t kMostReleased = 4096;
 
 // Jobs are short, because a read may have to wait for one write, and the node's thread hashes what
-// one read brings.
+// one read brings. But each write ends in a sync, so on a fast disk that nobody reads they grow.
 constexpr std::uint64_t kBytesInJob = 8 * kMiB;
+constexpr std::uint64_t kMostBytesInWrite = 128 * kMiB;
+constexpr Duration kLongestWrite = std::chrono::milliseconds(200);
 // Small objects are spilled at least this much at a time, or a sixteenth of a small store.
 constexpr std::uint64_t kLeastBatch = 16 * kMiB;
 // A queued object takes a third as much heap again, and the heap may be full.
@@ -140,6 +142,9 @@ void SpillFile::on_done(bool succeeded) {
   done(succeeded);
 }
 
+Spiller::Spiller(Store& store, SpillFile& file, const Time& now)
+    : store_(store), file_(file), now_(now), bytes_in_job_(kBytesInJob) {}
+
 bool Spiller::make_room(std::uint64_t bytes) {
   writes_ahead_until_ = now_ + kWriteAheadFor;
   return write(bytes);
@@ -149,9 +154,12 @@ bool Spiller::make_room(std::uint64_t bytes) {
 // makes more. Only a large store with a roomy file can spare that.
 void Spiller::write_ahead() {
   if (now_ >= writes_ahead_until_ || failed_ || store_.capacity() < 8 * kLeastBatch) return;
-  const std::uint64_t wanted = std::min(store_.capacity() / 8, 4 * kLeastBatch);
-  if (store_.obtainable() + queued_ >= wanted || file_.room() < 2 * store_.capacity()) return;
-  if (queued_ < kBytesInJob && spillable() >= kLeastBatch) write(kLeastBatch);
+  if (file_.room() < 2 * store_.capacity()) return;
+  const std::uint64_t wanted =
+      std::min(store_.capacity() / 8, std::max(4 * kLeastBatch, 3 * bytes_in_job_));
+  const std::uint64_t lacking =
+      std::min(wanted - std::min(wanted, store_.obtainable()), spillable());
+  if (lacking >= queued_ + kBytesInJob) write(lacking);
 }
 
 bool Spiller::write(std::uint64_t bytes) {
@@ -307,7 +315,7 @@ void Spiller::write_next() {
     return file_.write_zeros(part, [this](bool succeeded) { on_tried(succeeded); });
   }
   DiskJob job;
-  std::uint64_t left = kBytesInJob;
+  std::uint64_t left = bytes_in_job_;
   for (auto entry = entries_.begin(); entry != entries_.end() && left > 0 && !job.is_full();
        ++entry) {
     const std::uint64_t from = entry->written;
@@ -316,9 +324,19 @@ void Spiller::write_next() {
     entry->written += length;
     left -= length;
   }
-  file_.write(job.take(), [this, series = series_](bool succeeded) {
+  file_.write(job.take(), [this, series = series_, began = now_, left](bool succeeded) {
+    if (left == 0 || !file_.idle()) adapt_job_size(now_ - began);
     if (series == series_) on_written(succeeded);
   });
+}
+
+void Spiller::adapt_job_size(Duration took) {
+  if (took > kLongestWrite || !file_.idle()) {
+    bytes_in_job_ = std::max(bytes_in_job_ / 2, kBytesInJob);
+  } else if (took < kLongestWrite / 2 &&
+             bytes_in_job_ * 2 <= std::min(kMostBytesInWrite, store_.capacity() / 16)) {
+    bytes_in_job_ *= 2;
+  }
 }
 
 void Spiller::on_tried(bool succeeded) {

@@ -113,7 +113,7 @@ class SpillFile {
 // written stays as it was, so a failing disk loses nothing.
 class Spiller {
  public:
-  Spiller(Store& store, SpillFile& file, const Time& now) : store_(store), file_(file), now_(now) {}
+  Spiller(Store& store, SpillFile& file, const Time& now);
 
   // Starts to make `bytes` more obtainable. True only if that is under way, and the last write
   // succeeded.
@@ -177,12 +177,14 @@ class Spiller {
   bool queue(Pin copy);
   void end_write(const Copy& copy);
   void write_next();
+  void adapt_job_size(Duration took);
   void on_tried(bool succeeded);
   void on_written(bool succeeded);
 
   Store& store_;
   SpillFile& file_;
   const Time& now_;
+  std::uint64_t bytes_in_job_;
   std::deque<Entry> entries_;   // While there are any, a job is writing the first few.
   Set<const Copy*> images_;     // Those of them that are datasets'.
   std::uint64_t queued_ = 0;    // The memory that `entries_` hold.

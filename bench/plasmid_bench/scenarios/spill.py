@@ -30,7 +30,7 @@ Argument = tuple[plasmid.Ref, int]  # And where its bytes begin in the noise.
 
 def add_options(add: Callable[..., object]) -> None:
     """Declares the scenario's options."""
-    add("--nodes", type=parse.at_least(3), default=3, help="default: 3")
+    add("--nodes", type=parse.at_least(1), default=3, help="one has one copy; default: 3")
     add("--store", type=parse.size, default=512 * _MIB, help="default: 512MiB")
     add("--fill", type=float, default=1.5, help="all copies over all stores; default: 1.5")
     add("--gather", type=parse.at_least(1), default=500, help="arguments of a task; default: 500")
@@ -56,7 +56,7 @@ def run(options: Namespace) -> dict[str, object]:
             for worker in workers:
                 worker.kill()
                 worker.wait()
-    print_table(f"Two copies, {options.fill:g} times the stores", rows)
+    print_table(f"Copies of {options.fill:g} times the stores", rows)
     return {"rows": rows}
 
 
@@ -85,7 +85,7 @@ def _measure(
         }
 
     def write(stores: float) -> int:
-        size = int(stores * options.store / 2)
+        size = int(stores * options.store / min(options.nodes, 2))
         for some in ask_all(tasks, "scatter", job, [node.name for node in cluster.nodes], size):
             saved.extend(some)
         return size * len(tasks)
@@ -175,7 +175,7 @@ class _Task:
 
 class _Bystander:
     def __init__(self, sockets: list[str], store: plasmid.Store) -> None:
-        self._store, self._writer = store, plasmid.Store(sockets[1])
+        self._store, self._writer = store, plasmid.Store(sockets[-1])
         self._job = store.job("bystander", copies=1)
 
     def get_until(self, stop: Path) -> list[float]:
