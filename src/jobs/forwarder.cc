@@ -11,6 +11,7 @@ constexpr std::uint64_t kSmallBatch = 128 * kKiB;  // Its frames cost more than 
 // So many partners may fail or be late. The steward then searches further, and may wait for room.
 constexpr std::size_t kMostPassedOver = 4;
 constexpr std::size_t kMostDeclined = 64;
+constexpr Duration kBetweenLooks = std::chrono::milliseconds(10);
 
 }  // namespace
 
@@ -157,22 +158,26 @@ void Forwarder::advance(Batch& batch) {
     if (is_over) {
       attempt.is_hedged ? partners_.on_overtaken(load) : partners_.on_needless(load);
       cancel(batch, attempt);
-    } else if (!attempt.is_hedged && load.late_at <= now) {
+    } else if (!attempt.is_hedged) {
       const Time due = partners_.late_at(load);
       if (due <= now && &batch == ahead_) ahead_ = nullptr;
       attempt.is_hedged = due <= now && partners_.may_hedge(load);
       if (attempt.is_hedged && !ask_another(batch)) attempt.is_hedged = false;
-      load.late_at = now + std::min(now - load.began, cluster_.context.length_of(1));
-      if (due > now) load.late_at = std::min(load.late_at, due);
+      // What is usual may change meanwhile.
+      const Time again = now + std::clamp(now - load.began, kBetweenLooks,
+                                          std::max(kBetweenLooks, cluster_.context.length_of(1)));
+      if (!attempt.is_hedged)
+        late_at_ = std::min(late_at_, due > now ? std::min(due, again) : again);
     }
-    if (!is_over && !attempt.is_hedged) late_at_ = std::min(late_at_, load.late_at);
   }
   if (!is_over) return;
   for (Object& object : batch.objects) {
     if (object.answer) finish(object);
   }
   if (&batch == ahead_) ahead_ = nullptr;
+  const bool was_large = batch.bytes >= kSmallBatch;
   batches_.erase(batch.place);
+  if (was_large && batches_.size() <= kMostPassedOver) late_at_ = now;  // The rest may be the last.
 }
 
 void Forwarder::settle(Batch& batch, const Attempt& attempt) {

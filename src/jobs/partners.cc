@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <boost/container/small_vector.hpp>
+#include <cmath>
 #include <ranges>
 
 namespace plasmid::jobs {
@@ -14,11 +15,8 @@ constexpr int kLateAfterPaces = 4;
 constexpr Duration kLeastPatience = std::chrono::milliseconds(10);
 // Hedges add one part in so many to the traffic, after a burst. A message counts as some bytes.
 constexpr std::int64_t kTrafficOverHedges = 32;
-constexpr std::int64_t kBurstOfHedges = 256 * kKiB;
+constexpr std::int64_t kHedgesInBurst = 4;
 constexpr std::uint64_t kLeastCost = 64 * kKiB;
-// A partner that was overtaken comes last for so many times as long as it has held a put up. That
-// doubles each time in a row.
-constexpr int kRestOverDelay = 16;
 
 std::int64_t cost_of(const Partners::Load& load) {
   return static_cast<std::int64_t>(std::max(load.bytes, kLeastCost));
@@ -62,8 +60,8 @@ std::optional<Partners::Choice> Partners::choose(std::span<const Choice> asked,
     };
     if (partner.full_until > now || std::ranges::any_of(asked, was_asked)) return false;
     const bool has_turn = node == in_turn_ && bytes_in_turn_ < kBytesInTurn;
-    const bool is_slow = partner.slow_until > now ||
-                         (was_slow(partner) && partner.open_bytes > 0) ||
+    const bool is_slow = lateness_.is_slow(node) ||
+                         (lateness_.was_slow(node) && partner.open_bytes > 0) ||
                          (!has_turn && sits_out(member));
     const std::tuple rank{is_crowded, is_slow, !has_turn, partner.open_bytes, seen, node};
     if (!best || rank < *best) best = rank;
@@ -82,7 +80,7 @@ std::optional<Partners::Choice> Partners::choose(std::span<const Choice> asked,
 bool Partners::will_do(PeerId node, std::span<const PeerId> counted) const {
   const wire::RosterEntry* member = cluster_.roster.ring().find(cluster_.peers.address(node));
   return node != kSelf && member != nullptr && member->health == wire::Health::kUp &&
-         member->is_unheard == 0 && !cluster_.tools.transfer.lateness().is_late(node) &&
+         member->is_unheard == 0 && !lateness_.is_late(node) &&
          std::ranges::count(counted, node) == 0 && is_in_new_rack(*member, counted);
 }
 
@@ -101,10 +99,6 @@ bool Partners::sits_out(const wire::RosterEntry& member) const {
   return every > 1 && (turns_ / all.size()) % every != every - 1;
 }
 
-bool Partners::was_slow(const Partner& partner) const {
-  return partner.slow_until > cluster_.context.now - cluster_.context.settings.timeout;
-}
-
 // The lower median, so that slow partners do not set it.
 Duration Partners::usual_pace(bool of_large) const {
   boost::container::small_vector<Duration, Ring::kPartners> paces;
@@ -120,19 +114,30 @@ Duration Partners::usual_pace(bool of_large) const {
 
 Partners::Load Partners::begin(const Choice& choice, std::uint64_t bytes) {
   const PeerId to = choice.to;
-  const Time now = cluster_.context.now;
-  Load load{choice, bytes, partners_[to].open_bytes += bytes, now, now};
+  const Load load{choice, bytes, partners_[to].open_bytes += bytes,
+                  cluster_.tools.transfer.sender().delivered_to(to), cluster_.context.now};
   open_bytes_ += bytes;
-  load.late_at = now + kLeastPatience;
   if (to == in_turn_) bytes_in_turn_ += bytes;
   extra_bytes_ = std::max<std::int64_t>(0, extra_bytes_ - (cost_of(load) / kTrafficOverHedges));
   return load;
 }
 
-// All open loads may share this node's own link. A round trip says nothing of its rate.
+double Partners::part_delivered(const Load& load) const {
+  const std::uint64_t all = cluster_.tools.transfer.sender().delivered_to(load.to);
+  const std::uint64_t since =
+      std::min(all - std::min(all, load.delivered_before), load.with_earlier);
+  return static_cast<double>(since) / static_cast<double>(load.with_earlier + 1);
+}
+
+// All open loads may share this node's own link, and a round trip says nothing of its rate. But
+// once that link serves one partner alone, a large load has to show progress.
 Time Partners::late_at(const Load& load) const {
+  if (cluster_.context.now < load.began + kLeastPatience) return load.began + kLeastPatience;
   const Duration::rep paces = paces_in(std::max(load.with_earlier, open_bytes_));
-  return load.began + (kLateAfterPaces * paces * usual_pace(paces > 1));
+  const bool is_last = paces > 1 && partners_.at(load.to).open_bytes == open_bytes_;
+  const double times =
+      is_last ? std::lerp(0.5, kLateAfterPaces, part_delivered(load)) : kLateAfterPaces;
+  return load.began + std::chrono::duration_cast<Duration>(times * (paces * usual_pace(paces > 1)));
 }
 
 void Partners::on_needless(const Load& load) {
@@ -163,19 +168,13 @@ void Partners::on_refused(const Load& load, const Failure& why) {
 
 void Partners::on_overtaken(const Load& load) {
   on_needless(load);
-  const Context& context = cluster_.context;
-  Partner& partner = partners_[load.to];
-  if (partner.slow_until > context.now) return;
-  partner.times_slow = was_slow(partner) ? std::min(partner.times_slow + 1, 8) : 0;
-  partner.slow_until =
-      context.now + std::min((context.now - load.began) * (kRestOverDelay << partner.times_slow),
-                             context.settings.timeout);
+  lateness_.on_overtaken(load.to, cluster_.context.now - load.began);
 }
 
 // What waits for a partner that has been found slow may always go elsewhere. It is given little.
 bool Partners::may_hedge(const Load& load) {
   if (load.to == in_turn_) bytes_in_turn_ = kBytesInTurn;
-  if (extra_bytes_ >= kBurstOfHedges && !was_slow(partners_[load.to])) return false;
+  if (extra_bytes_ >= kHedgesInBurst * cost_of(load) && !lateness_.was_slow(load.to)) return false;
   extra_bytes_ += cost_of(load);
   return true;
 }

@@ -2,7 +2,8 @@
 //
 // Partners take turns by bytes, so the small objects of many producers share one frame, and a loss
 // is repaired over several links. A partner is *late* once it has taken several times as long as
-// the others lately have. To ask another then costs traffic, which a budget bounds.
+// the others lately have, or sooner if it has taken few bytes and nothing else is left. To ask
+// another then costs traffic, which a budget bounds.
 #pragma once
 
 #include <array>
@@ -28,8 +29,8 @@ class Partners {
   struct Load : Choice {
     std::uint64_t bytes;
     std::uint64_t with_earlier;  // And all that were ahead of them.
+    std::uint64_t delivered_before;
     Time began;
-    Time late_at;
   };
 
   explicit Partners(Cluster& cluster) : cluster_(cluster) {}
@@ -57,16 +58,16 @@ class Partners {
     std::array<Duration, 2> paces{};
     Time crowded_until = Time::min();
     Time full_until = Time::min();  // It has refused.
-    Time slow_until = Time::min();  // It has been overtaken,
-    int times_slow = 0;             // so often in a row.
   };
 
   bool is_in_new_rack(const wire::RosterEntry& member, std::span<const PeerId> counted) const;
-  bool was_slow(const Partner& partner) const;
   bool sits_out(const wire::RosterEntry& member) const;
   Duration usual_pace(bool of_large) const;
 
+  double part_delivered(const Load& load) const;
+
   Cluster& cluster_;
+  Lateness& lateness_ = cluster_.tools.transfer.lateness();
   Map<PeerId, Partner> partners_;
   std::uint64_t open_bytes_ = 0;
   PeerId in_turn_ = kSelf;

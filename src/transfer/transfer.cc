@@ -27,8 +27,8 @@ Transfer::Transfer(Context& context, const Memory& memory, Links& links)
               spill_buffers_),
       uploads_(context, peers_, detector_, store_, sender_),
       swarms_(context, peers_, detector_, receiver_, uploads_),
-      fetcher_(context, peers_, roster_, detector_, questions_, store_, leases_, receiver_,
-               swarms_),
+      fetcher_(context, peers_, roster_, detector_, lateness_, questions_, store_, leases_,
+               receiver_, swarms_),
       pushes_(context, peers_, detector_, lateness_, store_, sender_),
       monitors_(context, peers_, detector_, store_, fetcher_),
       bookings_(context, peers_, detector_, roster_.shares(), store_, memory.spill_file,
@@ -363,7 +363,7 @@ bool Transfer::flush() {
     swarms_.on_stalled(peer);
     fetcher_.on_slow(peer);
   }
-  for (const PeerId peer : receiver_.take_lagging()) fetcher_.on_lagging(peer);
+  for (const Receiver::Lag& lag : receiver_.take_lagging()) fetcher_.on_lagging(lag);
   fetcher_.flush();
   swarms_.flush();
   handovers_.flush();

@@ -45,10 +45,31 @@ bool Lateness::is_silent(PeerId peer) const {
 }
 
 bool Lateness::is_late(PeerId peer) const {
-  const auto stall = stalled_until_.find(peer);
-  if (stall != stalled_until_.end() && stall->second > context_.now) return true;
+  const auto slow = slow_.find(peer);
+  if (slow != slow_.end() && slow->second.stalled_until > context_.now) return true;
   const membership::Member* known = peer == kSelf ? nullptr : member(peer);
   return (known != nullptr && known->state() == membership::State::kDraining) || is_silent(peer);
+}
+
+std::size_t Lateness::slow_peers() const {
+  return std::ranges::count_if(slow_, [this](const auto& entry) { return is_slow(entry.first); });
+}
+
+// It comes last for many times as long as it has held a call up. That doubles each time in a row.
+void Lateness::on_overtaken(PeerId peer, Duration held_up) {
+  constexpr int kRestOverDelay = 16;
+  if (is_slow(peer)) return;
+  boost::unordered::erase_if(slow_, [this](const auto& entry) { return !was_slow(entry.first); });
+  const bool is_again = was_slow(peer);
+  Slowness& slow = slow_[peer];
+  slow.times = is_again ? std::min(slow.times + 1, 8) : 0;
+  slow.until =
+      context_.now + std::min(held_up * (kRestOverDelay << slow.times), context_.settings.timeout);
+}
+
+void Lateness::on_slow_pong(PeerId peer, Awaited& awaited) {
+  if (++awaited.slow_pongs >= kSlowPongsToStall && is_idle_)
+    slow_[peer].stalled_until = context_.now + kStallLasts;
 }
 
 // One peer's delay may be its own fault, so the second longest counts.
@@ -87,9 +108,7 @@ void Lateness::on_pong(PeerId peer, Time asked) {
   if (found == awaited_.end() || asked < found->second.timed_at) return;
   Awaited& awaited = found->second;
   awaited.timed_at = kNever;
-  awaited.slow_pongs = took >= slow_pong(usual_delay()) ? awaited.slow_pongs + 1 : 0;
-  if (awaited.slow_pongs >= kSlowPongsToStall && is_idle_)
-    stalled_until_[peer] = context_.now + kStallLasts;
+  took >= slow_pong(usual_delay()) ? on_slow_pong(peer, awaited) : void(awaited.slow_pongs = 0);
 }
 
 void Lateness::note_traffic(std::uint64_t moved_bytes) {
@@ -118,8 +137,6 @@ std::vector<PeerId> Lateness::look(std::uint64_t moved_bytes) {
   if (context_.now < next_look_) return {};
   note_delay(kSelf, std::min(context_.now - next_look_, patience()));
   note_traffic(moved_bytes);
-  boost::unordered::erase_if(stalled_until_,
-                             [this](const auto& stall) { return stall.second <= context_.now; });
   const Time forgotten = context_.now - context_.settings.timeout;
   std::erase_if(awaited_, [&](const auto& entry) {
     const Awaited& awaited = entry.second;
@@ -150,8 +167,7 @@ void Lateness::review(PeerId peer, Awaited& awaited, Duration lived, std::size_t
     awaited.unanswered_for = {};
   }
   ++awaited.looks;
-  if (is_queued && ++awaited.slow_pongs >= kSlowPongsToStall && is_idle_)
-    stalled_until_[peer] = context_.now + kStallLasts;
+  if (is_queued) on_slow_pong(peer, awaited);
   if (peer == kSelf || detector_.is_absent(peer)) return;
   // An overloaded node asks later and less often, and goes only by the peer's kernel.
   const bool is_presumed = detector_.presumes_alive(peer);

@@ -1,10 +1,11 @@
-// Which peers a write should not wait for. This is only advice: it sends the work elsewhere, and
+// Which peers a transfer should not wait for. This is only advice: it sends the work elsewhere, and
 // fails no call. Verdicts are the Detector's. journal/passing-over.md has the reasons.
 //
 // A peer is *silent* once a ping has gone unanswered for several times as long as other peers'
 // answers have lately taken. So a cluster that is merely busy grows more patient, and overload does
 // not feed itself. A peer is *stalled* if its pongs keep coming slowly while this node's own link,
-// which has lately carried far more, stands idle.
+// which has lately carried far more, stands idle. A peer is *slow* for a while once a forwarded
+// copy or a read has gone elsewhere rather than wait for it. Then it comes last for both.
 #pragma once
 
 #include <array>
@@ -37,10 +38,17 @@ class Lateness {
   bool is_silent(PeerId peer) const;
   // It is silent, stalled or draining.
   bool is_late(PeerId peer) const;
+  // It is slow or stalled. The second also holds for a timeout afterwards.
+  bool is_slow(PeerId peer) const { return slow_until(peer) > context_.now; }
+  bool was_slow(PeerId peer) const {
+    return slow_until(peer) > context_.now - context_.settings.timeout;
+  }
+  std::size_t slow_peers() const;
   // Whether it is a member, or has been. Any other name is more likely a mistake than a failure.
   bool is_known(PeerId peer) const { return member(peer) != nullptr; }
   Duration patience() const;
 
+  void on_overtaken(PeerId peer, Duration held_up);
   void on_pong(PeerId peer, Time asked);
   void on_view_changed(PeerId peer);
   // Returns the watched peers that are late, if it is time to look. `moved_bytes` is all the
@@ -60,6 +68,12 @@ class Lateness {
     Time timed_at = kNever;  // When the open ping left, whatever else it has answered since.
   };
 
+  struct Slowness {
+    Time until = Time::min();
+    int times = 0;  // In a row, after the first.
+    Time stalled_until = Time::min();
+  };
+
   // A recent delay: of one peer's answer, or of this node's own timer.
   struct Delay {
     PeerId peer = kSelf;
@@ -70,6 +84,12 @@ class Lateness {
   const membership::Member* member(PeerId peer) const {
     return roster_.view().find(peers_.address(peer));
   }
+  Time slow_until(PeerId peer) const {
+    const auto known = slow_.find(peer);
+    if (known == slow_.end()) return Time::min();
+    return std::max(known->second.until, known->second.stalled_until);
+  }
+  void on_slow_pong(PeerId peer, Awaited& awaited);
   Duration look_every() const;
   void note_delay(PeerId peer, Duration length);
   Duration remaining(const Delay& delay) const;
@@ -92,7 +112,7 @@ class Lateness {
   Time looked_at_;
   double peak_rate_ = 0;  // It fades with each look.
   bool is_idle_ = false;  // Since the look before.
-  Map<PeerId, Time> stalled_until_;
+  Map<PeerId, Slowness> slow_;
 };
 
 }  // namespace plasmid

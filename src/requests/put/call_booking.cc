@@ -10,6 +10,7 @@ namespace {
 // node then has no room, the call begins again. It waits longer for a node that has answered
 // before, or if it has further copies, which make a new beginning dearer.
 constexpr Duration kLongestWaitForAnswer = std::chrono::milliseconds(250);
+constexpr Duration kLeastWaitForAnswer = std::chrono::milliseconds(10);
 constexpr std::size_t kMostFurtherNodes = 64;
 constexpr std::uint64_t kSlices = 128;
 
@@ -51,11 +52,12 @@ struct CopySource {
 }  // namespace
 
 CallBooking::CallBooking(CallBookings& all, Caller& caller, const wire::Book& whole,
-                         std::span<const wire::HomeShare> shares)
+                         std::span<const wire::HomeShare> shares, bool is_first_attempt)
     : all_(all),
       caller_(caller),
       whole_(whole),
       tell_at_(all.context_.now + all.context_.settings.full_timeout / 64) {
+  if (is_first_attempt) hurries_since_ = all_.context_.now;
   all_.waiting_.emplace(whole_.call, this);
   parts_.try_emplace(kSelf);
   for (const wire::HomeShare& share : shares | std::views::take(wire::kMostNodes)) {
@@ -233,7 +235,22 @@ void CallBooking::on_reset(PeerId peer) {
     ask(peer, found->second);  // Later dials wait for a tick.
 }
 
+// Where stores are roomy, another partner can stand in for one whose answer is slow.
+void CallBooking::hurry_partners() {
+  const auto parts = parts_ | std::views::values;
+  if (!hurries_since_ || std::ranges::any_of(parts, &Part::is_crowded) ||
+      2 * std::ranges::count(parts, Part::State::kGranted, &Part::state) <= std::ssize(parts_)) {
+    return;
+  }
+  const Time now = all_.context_.now;
+  const Time due = now + std::max(now - *std::exchange(hurries_since_, {}), kLeastWaitForAnswer);
+  for (Part& part : parts) {
+    if (part.bytes == 0) part.answer_due = std::min(part.answer_due, due);
+  }
+}
+
 Time CallBooking::flush() {
+  hurry_partners();
   const Lateness& lateness = all_.transfer_.lateness();
   const auto answers_due = [&] {
     Time due = Time::min();

@@ -30,7 +30,7 @@ class CallBooking {
 
   // `whole` has all that is the same for every node, and what this node must stage.
   CallBooking(CallBookings& all, Caller& caller, const wire::Book& whole,
-              std::span<const wire::HomeShare> shares);
+              std::span<const wire::HomeShare> shares, bool is_first_attempt);
   CallBooking(const CallBooking&) = delete;
   CallBooking& operator=(const CallBooking&) = delete;
   ~CallBooking();
@@ -68,6 +68,7 @@ class CallBooking {
   Plan plan_copies() const;
   void adopt(Plan plan);
   void tell_of_long_wait();
+  void hurry_partners();
   void ask(PeerId peer, Part& part);
   void send(PeerId peer, const wire::Book& book);
   void send_to_all(wire::Book::Step step);
@@ -80,6 +81,7 @@ class CallBooking {
   Caller& caller_;
   wire::Book whole_;
   Time tell_at_;
+  std::optional<Time> hurries_since_;  // Until most nodes have answered a first attempt.
   std::map<PeerId, Part> parts_;
   Plan plan_;
   OwnerId planned_for_{};

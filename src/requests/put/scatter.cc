@@ -67,7 +67,8 @@ void Scatter::attempt(const wire::In<wire::Scatter>& scatter) {
                          .staged_bytes = scatter.staged_bytes,
                          .largest = scatter.largest,
                          .is_for_draft = scatter.is_for_draft};
-  booking_.emplace(tools.call_bookings, static_cast<Caller&>(*this), whole, scatter.items);
+  booking_.emplace(tools.call_bookings, static_cast<Caller&>(*this), whole, scatter.items,
+                   scatter.booking == wire::Scatter::Booking::kIfLarge);
 }
 
 void Scatter::tick() {

@@ -221,14 +221,18 @@ void Receiver::review_stripes() {
 std::vector<PeerId> Receiver::find_stalled() {
   std::vector<PeerId> stalled;
   if (context_.now < next_look_) return stalled;
-  next_look_ = owing_.empty() ? kNever : context_.now + kShortestStall / 3;
-  const Time lags_since = context_.now - std::max(kShortestLag, kRoundTripsToLag * usual_latency_);
+  next_look_ = owing_.empty() ? kNever : context_.now + kShortestLag / 2;
+  const bool is_alone =
+      usual_latency_ > Duration() && !owing_.empty() && &owing_.front() == &owing_.back();
+  const Duration patience =
+      std::max(kShortestLag, kRoundTripsToLag * usual_latency_ / (is_alone ? 2 : 1));
   for (Inlet& inlet : owing_) {
     inlet.is_stalled = context_.now - inlet.last_progress >= time_to_stall(inlet);
     if (inlet.is_stalled) stalled.push_back(inlet.peer);
     const Time granted_at = inlet.granted.oldest().charge.since();
-    if (granted_at <= lags_since && (inlet.last_progress > granted_at || inlet.is_stalled))
-      lagging_.push_back(inlet.peer);
+    if (context_.now - granted_at >= patience &&
+        (is_alone || inlet.last_progress > granted_at || inlet.is_stalled))
+      lagging_.push_back({inlet.peer, context_.now - granted_at, is_alone});
   }
   return stalled;
 }
@@ -335,7 +339,7 @@ Pool<Granted>::Pointer Receiver::open_grant(Queue& queue, Want* want, const Rang
     inlet.in_flight.emplace(peers_, detector_, inlet.peer);
     inlet.last_progress = context_.now;
     owing_.push_back(inlet);
-    next_look_ = std::min(next_look_, context_.now + kShortestStall);
+    next_look_ = std::min(next_look_, context_.now + kShortestLag);
   }
   inlet.has_delivered = false;
   auto granted = pool_.make(want, static_cast<Lane>(lane), range, windows_[lane], surcharge);

@@ -42,8 +42,13 @@ class Receiver {
   bool is_stalled(PeerId peer) const;
   // All stalled peers, or none if the last look was too recent.
   std::vector<PeerId> find_stalled();
-  // The peers that this look found to deliver, but many times more slowly than is usual.
-  std::vector<PeerId> take_lagging() { return std::exchange(lagging_, {}); }
+  // A peer that this look found many times slower than is usual.
+  struct Lag {
+    PeerId peer;
+    Duration length;
+    bool is_alone;  // No other owes anything, so this node's own link is not the cause.
+  };
+  std::vector<Lag> take_lagging() { return std::exchange(lagging_, {}); }
 
   // What the present connection to a peer has done for this node's fetches.
   struct Yield {
@@ -145,7 +150,7 @@ class Receiver {
   Time next_look_ = kNever;   // For stalls.
   Duration mean_latency_{};   // Of all peers.
   Duration usual_latency_{};  // The same, but one slow peer hardly moves it.
-  std::vector<PeerId> lagging_;
+  std::vector<Lag> lagging_;
   std::uint64_t received_bytes_ = 0;
 };
 

@@ -111,6 +111,11 @@ class Sender final : private Server {
   bool idle() const { return referrals_.idle(); }
   void flush();
   Time deadline() const;
+  // What the peer has acknowledged on its present connection.
+  std::uint64_t delivered_to(PeerId peer) const {
+    const Outlet* outlet = find_stable(outlets_, peer);
+    return outlet != nullptr ? outlet->acknowledged_bytes : 0;
+  }
   std::uint64_t sent_bytes() const { return sent_bytes_; }
 
  private:

@@ -174,8 +174,7 @@ bool Fetcher::is_healthy_for(const Fetch& fetch, PeerId peer) const {
 
 bool Fetcher::is_well(PeerId peer) const {
   const membership::Member* member = searches_.roster.view().find(peers_.address(peer));
-  const auto lag = lagging_until_.find(peer);
-  if (lag != lagging_until_.end() && lag->second > context_.now) return false;
+  if (lateness_.is_slow(peer)) return false;
   return is_healthy(peer) && (member == nullptr || member->state() == membership::State::kUp);
 }
 

@@ -12,6 +12,7 @@
 #include <boost/intrusive/set.hpp>
 
 #include "base/containers.h"
+#include "cluster/detector/lateness.h"
 #include "ownership/holder/leases.h"
 #include "transfer/pull/download.h"
 #include "transfer/pull/run.h"
@@ -53,11 +54,12 @@ class Fetcher {
   };
 
   Fetcher(Context& context, Peers& peers, const Roster& roster, Detector& detector,
-          Questions& questions, Store& store, const Leases& leases, Receiver& receiver,
-          Swarms& swarms)
+          Lateness& lateness, Questions& questions, Store& store, const Leases& leases,
+          Receiver& receiver, Swarms& swarms)
       : context_(context),
         peers_(peers),
         detector_(detector),
+        lateness_(lateness),
         questions_(questions),
         leases_(leases),
         receiver_(receiver),
@@ -112,7 +114,7 @@ class Fetcher {
   // The peer has stalled, or is suspect.
   void on_slow(PeerId peer);
   // It delivers, but far more slowly than others.
-  void on_lagging(PeerId peer);
+  void on_lagging(const Receiver::Lag& lag);
   void on_reset(PeerId peer);
 
   void tick();
@@ -257,6 +259,7 @@ class Fetcher {
   const Context& context_;
   Peers& peers_;
   Detector& detector_;
+  Lateness& lateness_;
   Questions& questions_;
   const Leases& leases_;
   const Receiver& receiver_;
@@ -275,7 +278,6 @@ class Fetcher {
   List<Fetch, Deserted> deserted_;        // A waiter has left each of these.
   StableMap<PeerId, Holder> holders_;
   List<Holder> troubled_;
-  Map<PeerId, Time> lagging_until_;
   Time round_;  // When the latest step of recovery was taken, and how many were taken then.
   std::size_t steps_ = 0;
   boost::intrusive::multiset<Recovery, boost::intrusive::constant_time_size<false>> reviews_;

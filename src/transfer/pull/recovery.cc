@@ -81,14 +81,13 @@ void Fetcher::on_slow(PeerId peer) {
 
 // Its objects come from their other holders for a while, with no search. Only a few peers are
 // avoided at a time: if more lag, the cause is load, and to ask twice would add to it.
-void Fetcher::on_lagging(PeerId peer) {
+void Fetcher::on_lagging(const Receiver::Lag& lag) {
   constexpr std::size_t kMembersForEach = 16;
+  const PeerId peer = lag.peer;
   Holder* holder = find_stable(holders_, peer);
   if (holder == nullptr || detector_.presumes_alive(peer)) return;
-  boost::unordered::erase_if(lagging_until_,
-                             [this](const auto& lag) { return lag.second <= context_.now; });
   const std::size_t most = 1 + (searches_.roster.nodes().size() / kMembersForEach);
-  if (lagging_until_.size() >= most && !lagging_until_.contains(peer)) return;
+  if (!lag.is_alone && !lateness_.is_slow(peer) && lateness_.slow_peers() >= most) return;
   std::vector<ObjectId> movable;
   const auto consider = [&](const Ref& ref) {
     if (ref.has_second() && ref.size < Swarm::kLeastForOwnSwarm) movable.push_back(ref.id);
@@ -102,7 +101,7 @@ void Fetcher::on_lagging(PeerId peer) {
   }
   const List<Search::Candidate>* claims = find_stable(searches_.claimants, peer);
   if (!movable.empty() || (claims != nullptr && !claims->empty()))
-    lagging_until_[peer] = context_.now + context_.length_of(kBriefly);
+    lateness_.on_overtaken(peer, lag.length);
   for (const ObjectId& id : movable) {
     Fetch* fetch = find_or_split(id);
     if (fetch == nullptr || fetch->search() != nullptr) continue;
@@ -302,9 +301,8 @@ void Fetcher::review(Fetch& fetch) {
 // sender has stalled. Each stall takes longer to declare than the last, so the fetch cannot
 // alternate between holders for ever.
 bool Fetcher::settle_on_holder(Fetch& fetch) {
-  const bool lags = fetch.holder && fetch.ref.has_second() &&
-                    lagging_until_.contains(fetch.holder->node()) &&
-                    lagging_until_.at(fetch.holder->node()) > context_.now;
+  const bool lags =
+      fetch.holder && fetch.ref.has_second() && lateness_.is_slow(fetch.holder->node());
   const auto other = !lags
                          ? std::nullopt
                          : fetch.search()->claimant([this](PeerId peer) { return is_well(peer); });
