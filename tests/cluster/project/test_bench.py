@@ -338,6 +338,13 @@ def test_a_producer_is_measured_with_each_kind_of_copy():
     )
 
 
+@pytest.mark.parametrize("nodes", [1, 3])
+def test_a_job_that_spills_is_timed_beside_the_disk_and_another_job(nodes):
+    rows = bench(f"spill --nodes {nodes} --store 32MiB --gather 20")["rows"]
+    assert [row["step"] for row in rows] == ["write", "read"]
+    assert all(row["MB/s"] > 0 and row["worst"] >= row["p99"] > 0 for row in rows)
+
+
 def test_overlapping_jobs_are_counted_for_each_share_and_number_of_copies():
     rows = bench("overlap --store 16MiB --jobs 2 --shares 0.1 --gather 5 --seconds 0.5")["rows"]
     assert [(row["copies"], row["StoreFull"]) for row in rows] == [(1, 0), (2, 0)]
