@@ -10,6 +10,7 @@
 
 #include <algorithm>
 #include <array>
+#include <climits>
 #include <cstdlib>
 #include <filesystem>
 
@@ -20,22 +21,9 @@
 namespace plasmid::os {
 namespace {
 
-constexpr std::uint64_t kDirectBlock = 4 * kKiB;  // Direct I/O is of whole ones, aligned.
+constexpr std::uint64_t kDirectBlock = 4 * kKiB;  // Direct reads are of whole ones, aligned.
 constexpr std::size_t kMostReads = 64;            // At the device at once.
-constexpr std::uint64_t kStagingBytes = 4 * kMiB;
-constexpr std::uint64_t kLeastDirectWrite = 256 * kKiB;  // Shorter ones had better not wait.
-
-bool write_at(int file, MutableBytes bytes, std::uint64_t at) {
-  while (!bytes.empty()) {
-    const iovec all{bytes.data(), bytes.size()};
-    const ssize_t count = pwritev(file, &all, 1, static_cast<off_t>(at));
-    if (count < 0 && errno == EINTR) continue;
-    if (count <= 0) return false;
-    bytes = bytes.subspan(count);
-    at += count;
-  }
-  return true;
-}
+constexpr std::uint64_t kStagingBytes = 2 * kMiB;
 
 }  // namespace
 
@@ -70,24 +58,6 @@ DiskFile::~DiskFile() {
   if (reads_ != 0) syscall(SYS_io_destroy, reads_);
 }
 
-// The page cache would cost more than the device does. Some file systems insist on it, or on larger
-// blocks.
-template <class Move>
-bool DiskFile::directly(Move move) {
-  if (may_be_direct_ && fcntl(file_.get(), F_SETFL, O_DIRECT) == 0) {
-    const bool has_moved = move();
-    fcntl(file_.get(), F_SETFL, 0);
-    if (has_moved || errno != EINVAL) return has_moved;
-  }
-  may_be_direct_ = false;
-  return move();
-}
-
-bool DiskFile::has_staging() {
-  if (staging_.bytes().empty()) staging_ = Mapping::scratch(kStagingBytes).value_or(Mapping());
-  return !staging_.bytes().empty();
-}
-
 bool DiskFile::write(Spans spans) { return write_from(memory_, spans); }
 
 bool DiskFile::write_zeros(Extent range) {
@@ -99,52 +69,47 @@ bool DiskFile::write_zeros(Extent range) {
   return write_from(zeros, spans);
 }
 
-// Spans that are neighbours in the file are written together. Only fdatasync reaches the pages of a
-// file in an overlay, the records of the file's new blocks, and the device's own cache. Any of
-// those may be what fails.
-bool DiskFile::write_from(Bytes memory, Spans spans) {
-  bool is_written = has_staging();
-  for (std::uint64_t done = 0; is_written && !spans.empty();) {  // So much of the first span.
-    const std::uint64_t from = spans.front().in_file + done;
-    const std::uint64_t base = from / kDirectBlock * kDirectBlock;
-    std::uint64_t to = from;
-    while (!spans.empty() && spans.front().in_file + done == to && to < base + kStagingBytes) {
-      const Bytes rest = spans.front().in_memory.of(memory).subspan(done);
-      const Bytes part = rest.first(std::min(rest.size(), base + kStagingBytes - to));
-      copy_bytes(part, staging_.bytes().subspan(to - base));
-      to += part.size();
-      done = part.size() < rest.size() ? done + part.size() : 0;
-      if (done == 0) spans = spans.subspan(1);
+// Spans that are neighbours in the file share a system call, of about a MiB. The device writes that
+// while the next is copied. Only fdatasync reaches the pages of a file in an overlay, the records
+// of the file's new blocks, and the device's own cache. Any of those may be what fails.
+bool DiskFile::write_from(MutableBytes memory, Spans spans) {
+  std::vector<iovec> parts;
+  for (std::uint64_t done = 0; !spans.empty();) {  // So much of the first span.
+    parts.clear();
+    const std::uint64_t start = spans.front().in_file + done;
+    for (std::uint64_t end = start; const auto& [in_file, in_memory] : spans) {
+      const std::uint64_t from = parts.empty() ? done : 0;
+      if (in_file + from != end || parts.size() == IOV_MAX || end - start == kMiB) break;
+      const std::uint64_t length = std::min(in_memory.length - from, start + kMiB - end);
+      parts.push_back({memory.data() + in_memory.offset + from, length});
+      end += length;
     }
-    is_written = write_staged(from, to);
+    const auto at = static_cast<off_t>(start);
+    const ssize_t count = pwritev(file_.get(), parts.data(), static_cast<int>(parts.size()), at);
+    if (count < 0 && errno == EINTR) continue;
+    if (count < 0) break;
+    if (count > 0) sync_file_range(file_.get(), at, count, SYNC_FILE_RANGE_WRITE);
+    for (done += count; !spans.empty() && done >= spans.front().in_memory.length;) {
+      done -= spans.front().in_memory.length;
+      spans = spans.subspan(1);
+    }
   }
-  is_written = is_written && fdatasync(file_.get()) == 0;
+  const bool written = spans.empty() && fdatasync(file_.get()) == 0;
   drop_cached();
-  return is_written;
+  return written;
 }
 
-// The blocks at either end may be shared with other objects, so those go through the page cache.
-bool DiskFile::write_staged(std::uint64_t from, std::uint64_t to) {
-  const auto write = [&](std::uint64_t first, std::uint64_t end) {
-    const std::uint64_t skipped = first - (from / kDirectBlock * kDirectBlock);
-    return write_at(file_.get(), staging_.bytes().subspan(skipped, end - first), first);
-  };
-  if (to - from < kLeastDirectWrite) return write(from, to);
-  const std::uint64_t first = round_up(from, kDirectBlock);
-  const std::uint64_t end = to / kDirectBlock * kDirectBlock;
-  return write(from, first) && directly([&] { return write(first, end); }) && write(end, to);
-}
-
+// The page cache would cost more than the device does. Some file systems insist on it, or on larger
+// blocks.
 bool DiskFile::read(Spans spans, std::uint64_t series) {
-  const bool has_read = has_staging() && directly([&] {
-                          Spans left = spans;
-                          for (std::uint64_t done = 0; !left.empty();) {
-                            if (!read_some(left, done, series)) return false;
-                          }
-                          return true;
-                        });
-  if (!may_be_direct_) drop_cached();
-  return has_read;
+  if (staging_.bytes().empty()) staging_ = Mapping::scratch(kStagingBytes).value_or(Mapping());
+  const bool is_direct = may_be_direct_ && fcntl(file_.get(), F_SETFL, O_DIRECT) == 0;
+  bool has_read = !staging_.bytes().empty();
+  Spans left = spans;
+  for (std::uint64_t done = 0; has_read && !left.empty();) has_read = read_some(left, done, series);
+  is_direct ? void(fcntl(file_.get(), F_SETFL, 0)) : drop_cached();
+  may_be_direct_ = is_direct && (has_read || errno != EINVAL);
+  return is_direct && !may_be_direct_ ? read(spans, series) : has_read;
 }
 
 // `done` is how much of the first span has been read. A read that hangs cannot be taken back, so it

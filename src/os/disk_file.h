@@ -43,11 +43,7 @@ class DiskFile {
   void abandon_reads();
 
  private:
-  template <class Move>
-  bool directly(Move move);
-  bool has_staging();
-  bool write_from(Bytes memory, Spans spans);
-  bool write_staged(std::uint64_t from, std::uint64_t to);
+  bool write_from(MutableBytes memory, Spans spans);
   bool read_some(Spans& spans, std::uint64_t& done, std::uint64_t series);
   void read_all(std::span<iocb> reads);
   void drop_cached();
