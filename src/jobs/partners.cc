@@ -134,7 +134,9 @@ double Partners::part_delivered(const Load& load) const {
 Time Partners::late_at(const Load& load) const {
   if (cluster_.context.now < load.began + kLeastPatience) return load.began + kLeastPatience;
   const Duration::rep paces = paces_in(std::max(load.with_earlier, open_bytes_));
-  const bool is_last = paces > 1 && partners_.at(load.to).open_bytes == open_bytes_;
+  const auto has_pace = [](const auto& entry) { return entry.second.paces[1] > Duration(); };
+  const bool is_last = paces > 1 && partners_.at(load.to).open_bytes == open_bytes_ &&
+                       std::ranges::any_of(partners_, has_pace);
   const double times =
       is_last ? std::lerp(0.5, kLateAfterPaces, part_delivered(load)) : kLateAfterPaces;
   return load.began + std::chrono::duration_cast<Duration>(times * (paces * usual_pace(paces > 1)));

@@ -159,6 +159,24 @@ TEST_F(Forwarding, ALargeObjectIsNotJudgedByTheRoundTripsOfSmallOnes) {
   EXPECT_EQ(cluster_->offers, before + 2);
 }
 
+TEST_F(Forwarding, ALargeObjectThatMakesNoProgressGoesElsewhereWithinItsUsualTime) {
+  begin(5);
+  constexpr auto kUsual = 40ms;
+  Time held_until{};
+  int slow = -1;
+  cluster_->is_stalled = [&](int from, int to) {
+    return from == kHome && to != kFounder &&
+           (slow < 0 ? cluster_->now() < held_until : to == slow);
+  };
+  held_until = cluster_->now() + kUsual;
+  slow = finish(seal(kHome, 256 * kKiB));
+  const Time start = cluster_->now();
+  EXPECT_NE(finish(seal(kHome, 256 * kKiB)), slow);
+  EXPECT_LE(cluster_->now() - start, kUsual);
+  Transfer& transfer = (*cluster_)[kHome].core().transfer();
+  EXPECT_FALSE(transfer.fetcher().is_well(transfer.peers().id_of(node(slow))));
+}
+
 TEST_F(Forwarding, SmallObjectsThatComeWhileOneIsUnansweredShareAnAnswer) {
   begin(5);
   const int partner = finish(seal(kHome));
