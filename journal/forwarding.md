@@ -18,11 +18,12 @@ A prototype that handled no failure, with 96 nodes and four objects for a peer, 
 ## The rules
 - **P4.** In a job that a worker has made, a home passes each new object on to `copies - 1` partners. It holds back the scatter's `Stored` until they have answered, and names them in the same frame. A put is the case in which the founder is the home.
 - **P5.** The founder believes such a name unless that holder has itself reported on the object, has begun its reports anew since the seal, or has another life. A partner reports the copy with its next report, or after `T/2`, in case the home's word is lost.
-- **P6.** Whatever the homes have not made, the steward makes and commits as in P1. So it does for the standing job, for datasets, for a draining founder, and for a call that has had to book its further copies on crowded nodes.
+- **P6.** Whatever the homes have not made, the steward makes and commits as in P1. So it does for the standing job and for datasets. In a made job that takes a home whose partners have all refused, or a put of one copy on a draining node.
+- **P7.** A call that has booked its further copies on crowded nodes tells each home its part of that plan. A draining founder forwards all the copies of its own puts.
 - **W3'.** A holder logs a forwarded put when it stores it. A `WriteTerm` goes ahead with a term that the founder has reached, and the holder refuses unless its fence is below that. So an answer need carry no fence.
 
 **Hedging.** A partner is late after four times the median of the partners' paces, scaled by the bytes ahead, and 10 ms at least. The home then asks another, and cancels the loser.
-Hedges spend a budget that other traffic refills by one part in 32. A partner that has lost comes last for 16 times as long as it held the put up, doubling each time, and what waits for it needs no budget.
+Hedges spend a budget that other traffic refills by one part in 32. What waits for a partner that has lost needs no budget. [Slow peers](slow-peers.md) has the rule for a call's last load.
 
 **Choice.** Partners take turns of 1 MiB, so all producers' small objects share frames on one warm connection. While a small batch is unanswered and not late, the next goes on filling. A partner with an eighth of another's room misses most of its turns.
 Once all 64 in line have lately declined as crowded, the home insists.
@@ -43,6 +44,23 @@ Once all 64 in line have lately declined as crowded, the home insists.
 | `Stored` at once, and the holders in a second answer | One more frame, and the founder must wait and time out twice. A home that died between the two would have had the only copy. Not built |
 | The partner reports within three ticks, as for cache | In `crumbs` a call takes about that long, so each call and home would have had its `Holdings` round again. Not built |
 | A chain for three copies | The home sends both further copies, so its link carries twice as much, and one path serves any number. Not raced |
+
+## Why the commit stays
+The first version left crowded stores and draining founders to the commit, so the main job took the slow path just when it could least afford to. We then tried to delete the commit altogether.
+It cannot go while a put whose node dies must leave nothing: that is an atomic commit, and needs some word after the last copy is made. In a job that never ends, what is left is a leak.
+
+| Option | Why not |
+|---|---|
+| Weaken promise 10d to that of made jobs | About 450 lines would go. One dataset with two copies would lose nothing, since its second copy shows only when it is whole. But three copies, a run with several outputs and a detached scatter would leak for as long as they copy |
+| The heir frees what has too few witnesses, as in CockroachDB's parallel commits | It decides for one object and not for a call, and only after a roll call that every member has answered |
+| The catalog's record is the commit, and a closer frees all that is unpublished | Every such put would wait for the catalog, and fail while that is away. A closer's mistake would destroy a living founder's work |
+| Homes forward for the standing job too, and the commit follows | Its copies would be hedged. But nothing would be deleted, since workers' objects need the steward's way of copying, and witnesses would have to log at two different moments |
+
+None was built. So a made job has one path, and the commit is for what never ends.
+
+**The plan.** In crowded stores a home must put its copies where the call has booked them, or [the last home finds no room](bugs/store-further-copies-fill-one-node.md). It chooses for each object, since a batch of 1 MiB would overshoot in a small store.
+Such copies are not hedged, and leave their partner only if that is silent, stalled or draining. At first they were, and on a busy machine one hedge left a store 99.6% full and its reader waiting.
+Staging used to borrow the room of the founder's own further copies, which came only later. With forwarding both are needed at once, so a call now books both.
 
 ## What it gained
 All these are from four cores of a machine with a load of 50 to 100, so trust ratios and counts. The old path is that of detached objects with two copies, which took turns with the new in one cluster. All is encrypted.
@@ -78,4 +96,4 @@ With one link of 20 cut to a hundredth (`plasmid bench wave --writes --variant s
 - A witness's log keeps 8 bytes for each number from the share's oldest unfinished put on. A draft that stays open for a long time holds that back for all its node's puts into that job.
 - A witness logs an object before its put is over. So it must strike the number if that put fails, which [we first left out](bugs/jobs-failed-put-is-called-lost.md).
 - A copy whose home dies before it has answered is unknown to the steward for up to `T/2`.
-- There are still two ways to make a put's copies. The steward's is needed for workers' objects anyway, but its commit, of about 250 lines, now serves only the cases of P6.
+- There are still two ways to make a put's copies. The steward's is needed for workers' objects anyway, and its commit [for jobs that never end](#why-the-commit-stays).

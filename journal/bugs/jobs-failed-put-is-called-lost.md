@@ -12,6 +12,7 @@ With the catalog up, the list was exact. Of about 30 scatters that timed out, 28
 
 **Fix.** A witness strikes from its log each number that it is told to drop. Such a number is freed, so no list needs it. The same runs now list 24 to 32 whole objects of failed scatters, as [the documents allow](../../docs/jobs.md), and none as lost.
 
-**What may remain.** A member that has logged a put without holding a copy, for want of other witnesses, is not told of its failure. That is from reading, and has not been seen.
+**A second way.** A put that lacks witnesses has its numbers published, or logged by members that have no copy. If it failed then, its copies went at once, and those members were never told. That was found by reading, and a unit test then showed it.
+Telling them would not do, since they may be out of reach. So a failed put's objects that have been called saved are freed like any others: the catalog records the free, and only then do the copies go.
 
-**Test.** `test_a_list_calls_nothing_lost_that_a_failed_scatter_has_dropped`.
+**Test.** `test_a_list_calls_nothing_lost_that_a_failed_scatter_has_dropped`, and `Forwarding.AListCallsNothingLostThatOnlyAWitnessOfAFailedPutRemembers`.

@@ -68,6 +68,7 @@ Forwarder::Route Forwarder::route_for(const Ref& ref, PeerId founder) {
       if (!to) break;
       plan->second.on_ordered(self, *to, Layout(ref.size).footprint());
       route.first.push_back(cluster_.peers.id_of(*to));
+      route.is_booked = true;
     }
   } else if (const Share* share = cluster_.shares.find(ref.id.owner);
              share != nullptr && share->job.parent != JobId{} && partners_.will_do(founder, {})) {
@@ -161,7 +162,7 @@ void Forwarder::advance(Batch& batch) {
     } else if (!attempt.is_hedged) {
       const Time due = partners_.late_at(load);
       if (due <= now && &batch == ahead_) ahead_ = nullptr;
-      attempt.is_hedged = due <= now && partners_.may_hedge(load);
+      attempt.is_hedged = due <= now && !batch.route.is_booked && partners_.may_hedge(load);
       if (attempt.is_hedged && !ask_another(batch)) attempt.is_hedged = false;
       // What is usual may change meanwhile.
       const Time again = now + std::clamp(now - load.began, kBetweenLooks,

@@ -68,6 +68,7 @@ class Forwarder final : public Chain {
   struct Route {
     std::uint8_t copies = 0;      // To make.
     std::vector<PeerId> first{};  // They are asked before the partner whose turn it is.
+    bool is_booked = false;       // There, so a hedge would take room that is meant for others.
 
     auto operator<=>(const Route&) const = default;
   };

@@ -31,8 +31,9 @@ Duration::rep paces_in(std::uint64_t bytes) {
 bool Partners::is_in_new_rack(const wire::RosterEntry& member,
                               std::span<const PeerId> counted) const {
   const Ring& ring = cluster_.roster.ring();
-  if (ring.open_racks() <= counted.size() + 1) return true;
-  return member.rack != cluster_.context.settings.rack &&
+  const bool keeps_own = !cluster_.context.draining;
+  if (ring.open_racks() <= counted.size() + (keeps_own ? 1 : 0)) return true;
+  return (member.rack != cluster_.context.settings.rack || !keeps_own) &&
          std::ranges::none_of(counted, [&](PeerId other) {
            const wire::RosterEntry* entry = ring.find(cluster_.peers.address(other));
            return entry != nullptr && entry->rack == member.rack;
