@@ -55,7 +55,11 @@ void Replications::flush() {
     // A copy that is still missing is a repair's, and so needs no commit.
     for (std::size_t i = 0; call.enough > 0 && i < call.numbers.size(); ++i) {
       Record* record = call.outcomes[i] ? nullptr : records_.find(call.numbers[i]);
-      if (record != nullptr) record->is_being_put = false;
+      if (record == nullptr) continue;
+      record->is_being_put = false;
+      for (Location& at : record->locations) {  // A later call must not take it for forwarded.
+        if (at.is_witness() && !record->is_saved()) at.set(Role::kKept);
+      }
     }
     return true;
   });
