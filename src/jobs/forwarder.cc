@@ -52,7 +52,7 @@ void Forwarder::on_plan(PeerId founder, const wire::In<wire::CopyPlan>& plan) {
   if (entry->second.empty()) plans_.erase(entry);
 }
 
-// In crowded stores the copies go where their room is booked. Otherwise the founder keeps
+// In crowded stores the copies go where their room is booked. Otherwise a shuffle's founder keeps
 // the copy that it has staged, so that the bytes cross the network once. See journal/shuffles.md.
 Forwarder::Route Forwarder::route_for(const Ref& ref, PeerId founder) {
   const Address& self = cluster_.context.settings.self;
@@ -70,7 +70,8 @@ Forwarder::Route Forwarder::route_for(const Ref& ref, PeerId founder) {
       route.first.push_back(cluster_.peers.id_of(*to));
       route.is_booked = true;
     }
-  } else if (partners_.will_do(founder, {})) {
+  } else if (const Share* share = cluster_.shares.find(ref.id.owner);
+             share != nullptr && share->job.parent != JobId{} && partners_.will_do(founder, {})) {
     route.first.push_back(founder);
   }
   return route;
