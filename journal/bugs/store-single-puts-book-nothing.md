@@ -8,6 +8,8 @@ Status: open.
 
 **Cause.** Only scatters and the puts of a `Job` book room. A node cannot tell whether other puts are of one program or of several.
 
-**What was tried.** No fix was built.
+**What was tried.** No fix was built. In the test each store has 1 MiB left, so no move of primaries gives either reader its 3 MiB. One of the last puts would have had to wait.
+But until the first get, each node sees just what it would if one program were filling the cluster, which it must allow. So no rule of admission can fix this without keeping room that nobody may ever use.
+A get could instead copy the object into its worker's own memory, as it does for a spilled object that finds no room. That would change what `StoreFull` means for every get.
 
 **Test.** `test_single_puts_leave_room_for_their_readers`, expected to fail.
