@@ -90,6 +90,7 @@ With one link of 20 cut to a hundredth (`plasmid bench wave --writes --variant s
 ## Wrong guesses
 - **That one pace would do for all sizes.** By reading: after small puts, a large object on a slow link looks late at once, and its hedge takes half of the home's own link. Large loads now have a pace of their own, and count all that the home has open.
 - **That hedges would be rare in a calm cluster.** Where nodes share cores they sent 3% of the objects twice, which was half of their budget. The budget is now 3%.
+- **That a record with a witness has all its copies.** A draining founder may make do with one, and its worker's next request, for two, then succeeded at once. A cluster test caught that before it landed.
 - **That a put could take one trip.** Its caller must know the number before it may give up, or a late answer leaks the object. Numbers that are taken in advance would keep the share open.
 
 ## What it costs

@@ -48,6 +48,34 @@ These are three interleaved runs on a busy machine, whose disk itself wrote betw
 The first two changes were measured only together. The prefetch gained nothing and was removed: a node's own readers share one job at a time, so few reads wait. Reads from several peers were too noisy to judge.
 Another job's gets of objects in memory had a p99 of 11 to 18 ms throughout, so the waits of seconds that the tester saw were not reproduced.
 
+## Syncs, and the page cache
+`plasmid bench spill` gives each step's traffic on the disk over the disk's own rate, which it measures just before: direct writes in order with one sync, and 16 direct readers of the same sizes at random.
+A loop in C showed where the rest went, on a busy machine's virtual disk, in two runs:
+
+| | MB/s | CPU seconds a GB |
+|---|--:|--:|
+| Buffered writes, with a sync for each 8 MiB, as we had | 306, 292 | 0.86 |
+| The same for each 32 MiB | 627, 718 | 0.77 |
+| Direct writes, with a sync for each 32 MiB | 819, 738 | 0.08 |
+| Direct writes and one sync | 1,065, 875 | 0.13 |
+| Random reads through the page cache, 128 announced at a time, as we had | 180, 197 | 1.8 |
+| Direct reads, 128 at the device at once | 511, 518 | 0.29 |
+
+So a write now doubles, up to 128 MiB or a sixteenth of the store, while it takes under 100 ms and no read waits behind it. On four busy cores that took one node from 165 and 186 MB/s to 326 and 339.
+Reads are direct, and go to the device 64 at a time through Linux's AIO. Container runtimes often forbid `io_uring`.
+
+We also wrote directly, 4 MiB at a time from a buffer (the commit "Write long runs of spilled bytes past the page cache too"). It lost, presumably because the device rested while each buffer was filled.
+These are three alternated runs on 32 idle cores, with copies of 1.5 times the stores. That machine's disk syncs quickly.
+
+| On the disk, MB/s | Before | Longer and direct writes, direct reads | The disk's own |
+|---|--:|--:|--:|
+| One node of 4 GiB writes | 1,198, 1,157, 1,426 | 1,186, 994, 1,220 | 1,490 to 1,890 |
+| Three of 1 GiB write, with two copies | 2,089, 1,855, 1,621 | 1,242, 1,168, 1,372 | 1,260 to 1,800 |
+| One node reads | 404, 428, 445 | 452, 442, 536 | 620 to 760 |
+| Three read | 720, 719, 749 | 703, 875, 898 | 600 to 690 |
+
+A lone node's reader checks each gather before it asks for the next, and the disk rests meanwhile. Another job's gets of four small objects had a p99 under 6 ms in every run, and under 55 ms on the busy machine.
+
 ## Wrong guesses
 None of the five choices was reversed, but two needed more care than we gave them at first.
 - With the disk full, and the store full of unspilled primaries, nothing could be read back. Puts now leave room for the largest spilled object.

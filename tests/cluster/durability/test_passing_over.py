@@ -72,6 +72,21 @@ def test_a_scatter_whose_only_node_is_silent_stays_on_its_own(start_cluster):
         assert cluster.connect(1).get_many(refs) == buffers
 
 
+def test_a_scatter_that_begins_again_passes_over_a_home_that_had_stored_its_part(
+    start_cluster, background
+):
+    cluster = start_cluster(5, timeout=4)
+    store, first = cluster.connect(0), cluster.connect(1)
+    buffers, how = [b"stored", b"passed over twice"], {"detached": True, "copies": 2}
+    store.free(store.scatter(buffers, cluster.names[1:3], **how))
+    wait_until(lambda: primary_bytes(first) == 0, "the first scatter has gone")
+    with frozen(cluster.nodes[2]):
+        call = background(lambda: store.scatter(buffers, cluster.names[1:3], **how))
+        wait_until(lambda: primary_bytes(first) > 0, "one home has stored its part")
+        with frozen(cluster.nodes[1]):
+            assert cluster.connect(3).get_many(call.result(PATIENCE_SECONDS)) == buffers
+
+
 def test_puts_pass_over_a_silent_partner(start_cluster):
     cluster = start_cluster(4, timeout=NO_VERDICT)
     store = cluster.connect(0)
