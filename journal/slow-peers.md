@@ -37,4 +37,5 @@ The rule for bookings was not measured alone, so the gain of the one for copies 
 
 ## Wrong guesses
 - **That the slowest put waited for its hedge.** It had not begun: its booking was waiting for the slow partner's answer, behind other nodes' copies.
+- **That one timer would do for lags and stalls.** Stalls were then acted on at other moments, and one gather's error came a tick late.
 - **That the early rule could use the default pace.** A home's first large object then looked late after 50 ms. It now needs one pace that was measured.

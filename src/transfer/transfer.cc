@@ -363,7 +363,7 @@ bool Transfer::flush() {
     swarms_.on_stalled(peer);
     fetcher_.on_slow(peer);
   }
-  for (const Receiver::Lag& lag : receiver_.take_lagging()) fetcher_.on_lagging(lag);
+  for (const Receiver::Lag& lag : receiver_.find_lagging()) fetcher_.on_lagging(lag);
   fetcher_.flush();
   swarms_.flush();
   handovers_.flush();

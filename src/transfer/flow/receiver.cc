@@ -221,20 +221,29 @@ void Receiver::review_stripes() {
 std::vector<PeerId> Receiver::find_stalled() {
   std::vector<PeerId> stalled;
   if (context_.now < next_look_) return stalled;
-  next_look_ = owing_.empty() ? kNever : context_.now + kShortestLag / 2;
+  next_look_ = owing_.empty() ? kNever : context_.now + kShortestStall / 3;
+  for (Inlet& inlet : owing_) {
+    inlet.is_stalled = context_.now - inlet.last_progress >= time_to_stall(inlet);
+    if (inlet.is_stalled) stalled.push_back(inlet.peer);
+  }
+  return stalled;
+}
+
+std::vector<Receiver::Lag> Receiver::find_lagging() {
+  std::vector<Lag> lagging;
+  if (context_.now < next_lag_look_) return lagging;
+  next_lag_look_ = owing_.empty() ? kNever : context_.now + kShortestLag / 2;
   const bool is_alone =
       usual_latency_ > Duration() && !owing_.empty() && &owing_.front() == &owing_.back();
   const Duration patience =
       std::max(kShortestLag, kRoundTripsToLag * usual_latency_ / (is_alone ? 2 : 1));
   for (Inlet& inlet : owing_) {
-    inlet.is_stalled = context_.now - inlet.last_progress >= time_to_stall(inlet);
-    if (inlet.is_stalled) stalled.push_back(inlet.peer);
     const Time granted_at = inlet.granted.oldest().charge.since();
     if (context_.now - granted_at >= patience &&
         (is_alone || inlet.last_progress > granted_at || inlet.is_stalled))
-      lagging_.push_back({inlet.peer, context_.now - granted_at, is_alone});
+      lagging.push_back({inlet.peer, context_.now - granted_at, is_alone});
   }
-  return stalled;
+  return lagging;
 }
 
 void Receiver::on_pong(PeerId link, Time asked) {
@@ -339,7 +348,8 @@ Pool<Granted>::Pointer Receiver::open_grant(Queue& queue, Want* want, const Rang
     inlet.in_flight.emplace(peers_, detector_, inlet.peer);
     inlet.last_progress = context_.now;
     owing_.push_back(inlet);
-    next_look_ = std::min(next_look_, context_.now + kShortestLag);
+    next_look_ = std::min(next_look_, context_.now + kShortestStall);
+    next_lag_look_ = std::min(next_lag_look_, context_.now + kShortestLag);
   }
   inlet.has_delivered = false;
   auto granted = pool_.make(want, static_cast<Lane>(lane), range, windows_[lane], surcharge);
@@ -368,7 +378,8 @@ void Receiver::grant(Queue& queue, Want& want, const Range& range, Window& windo
 }
 
 Time Receiver::deadline() const {
-  return std::min({owing_.empty() ? kNever : next_look_, striped_.empty() ? kNever : next_review_,
+  return std::min({owing_.empty() ? kNever : std::min(next_look_, next_lag_look_),
+                   striped_.empty() ? kNever : next_review_,
                    std::ranges::min(windows_ | std::views::transform(&Window::deadline))});
 }
 

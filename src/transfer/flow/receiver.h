@@ -42,13 +42,14 @@ class Receiver {
   bool is_stalled(PeerId peer) const;
   // All stalled peers, or none if the last look was too recent.
   std::vector<PeerId> find_stalled();
-  // A peer that this look found many times slower than is usual.
+  // A peer that is many times slower than is usual.
   struct Lag {
     PeerId peer;
     Duration length;
     bool is_alone;  // No other owes anything, so this node's own link is not the cause.
   };
-  std::vector<Lag> take_lagging() { return std::exchange(lagging_, {}); }
+  // All such peers, or none if the last look was too recent.
+  std::vector<Lag> find_lagging();
 
   // What the present connection to a peer has done for this node's fetches.
   struct Yield {
@@ -146,11 +147,11 @@ class Receiver {
   List<Inlet> to_acknowledge_;
   List<Inlet, Owing> owing_;
   List<Inlet, Striped> striped_;
-  Time next_review_;          // Of stripes.
-  Time next_look_ = kNever;   // For stalls.
+  Time next_review_;         // Of stripes.
+  Time next_look_ = kNever;  // For stalls.
+  Time next_lag_look_ = kNever;
   Duration mean_latency_{};   // Of all peers.
   Duration usual_latency_{};  // The same, but one slow peer hardly moves it.
-  std::vector<Lag> lagging_;
   std::uint64_t received_bytes_ = 0;
 };
 
