@@ -42,6 +42,7 @@ Once all 64 in line have lately declined as crowded, the home insists.
 | The partner answers the founder, as in chain replication | Its reports would need no P5. But the founder handles four frames for each home in place of two. Not built |
 | The founder names the partner | Producers would choose differently, so a home's forwards would not share frames, and the home could not hedge. Not built |
 | `Stored` at once, and the holders in a second answer | One more frame, and the founder must wait and time out twice. A home that died between the two would have had the only copy. Not built |
+| The founder keeps every second copy, since it has the bytes staged | It would save a third of the main job's traffic. But a sixth of the nodes would hold half of all copies, and each would share objects with every home: by arithmetic, two nodes that die together then lose data in 3 cases of 10, against 7 in 1,000 with partners. Built (the commit "Try having the founder keep every second copy"), but not timed |
 | The partner reports within three ticks, as for cache | In `crumbs` a call takes about that long, so each call and home would have had its `Holdings` round again. Not built |
 | A chain for three copies | The home sends both further copies, so its link carries twice as much, and one path serves any number. Not raced |
 

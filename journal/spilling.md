@@ -74,6 +74,7 @@ These are three alternated runs on 32 idle cores, with copies of 1.5 times the s
 | One node reads | 404, 428, 445 | 452, 442, 536 | 620 to 760 |
 | Three read | 720, 719, 749 | 703, 875, 898 | 600 to 690 |
 
+What stands, longer writes through the page cache, was not timed on that machine.
 A lone node's reader checks each gather before it asks for the next, and the disk rests meanwhile. Another job's gets of four small objects had a p99 under 6 ms in every run, and under 55 ms on the busy machine.
 
 ## Wrong guesses
