@@ -167,7 +167,8 @@ void Commits::save(Put& put) {
   Jobs& jobs = *cluster_.tools.jobs;
   const std::vector<std::uint64_t> saved = put.successes();
   for (const std::uint64_t number : saved) jobs.publisher().on_saved({directory_.id(), number});
-  called_saved_.remove_below(jobs.publisher().term_of(directory_.id()).published_below);
+  called_saved_.remove(
+      NumberSet::between(0, jobs.publisher().term_of(directory_.id()).published_below));
   called_saved_.add(NumberSet::of(saved));
   if (is_witnessed(put)) return answer(put);
   if (!waiter_) waiter_ = std::make_unique<Publisher::Waiter>();
