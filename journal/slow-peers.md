@@ -11,7 +11,7 @@ Three parts each remembered slow peers by themselves: scatters, forwarders and r
 
 | Part | Before | Now |
 |---|---|---|
-| A read | Looked after 150 ms, and turned from a holder that had stalled, or delivered at an eighth of the usual pace | Looks after 40 ms. If no other peer owes anything, a quarter of the usual pace is enough, and so is no byte at all |
+| A read | Looked after 150 ms, and turned from a holder that had stalled, or delivered at an eighth of the usual pace | Looked after 40 ms when this was measured, and [now after 150](#what-is-held-back). If no other peer owes anything, a quarter of the usual pace is enough, and so is no byte at all |
 | A second copy | Was late after four times the usual time, which itself includes the sharing of the home's link | If all open loads go to one partner, a large one is late after half the usual time with no bytes acknowledged, and after four times with all |
 | The budget for hedges | 256 KiB at once, so one needless hedge of 1 MiB barred the next | Four loads of any size |
 | A booking | Waited up to a second for every partner in its plan | Once most nodes have granted it and none is crowded, a mere partner gets as long again |
@@ -34,6 +34,10 @@ One gather of 72 missed the goal, and was not traced.
 
 On four busy cores, two runs each, the rules for reads and copies without the one for bookings left the slowest put at 0.68 and 1.09 s, against 0.88 and 0.90. They took the slowest gather from 1.02 and 1.34 s to 0.19 and 0.21.
 The rule for bookings was not measured alone, so the gain of the one for copies shows only in a unit test.
+
+## What is held back
+The reader's look after 40 ms is not in use, so the table's gathers overstate today's gain. With it, seeds 9000000023 and 23000000014 meet [two open late errors](bugs/jobs-rare-seeds-fail.md): a free at a starved node, and a gather whose slices each wait for a roll call.
+Leaving it out only shifts those seeds, and fixes nothing. Once they are fixed, revert the commit "Hold back the reader's early look".
 
 ## Wrong guesses
 - **That the slowest put waited for its hedge.** It had not begun: its booking was waiting for the slow partner's answer, behind other nodes' copies.

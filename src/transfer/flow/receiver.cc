@@ -232,7 +232,7 @@ std::vector<PeerId> Receiver::find_stalled() {
 std::vector<Receiver::Lag> Receiver::find_lagging() {
   std::vector<Lag> lagging;
   if (context_.now < next_lag_look_) return lagging;
-  next_lag_look_ = owing_.empty() ? kNever : context_.now + kShortestLag / 2;
+  next_lag_look_ = owing_.empty() ? kNever : context_.now + kShortestStall / 3;
   const bool is_alone =
       usual_latency_ > Duration() && !owing_.empty() && &owing_.front() == &owing_.back();
   const Duration patience =
@@ -349,7 +349,7 @@ Pool<Granted>::Pointer Receiver::open_grant(Queue& queue, Want* want, const Rang
     inlet.last_progress = context_.now;
     owing_.push_back(inlet);
     next_look_ = std::min(next_look_, context_.now + kShortestStall);
-    next_lag_look_ = std::min(next_lag_look_, context_.now + kShortestLag);
+    next_lag_look_ = std::min(next_lag_look_, context_.now + kShortestStall);
   }
   inlet.has_delivered = false;
   auto granted = pool_.make(want, static_cast<Lane>(lane), range, windows_[lane], surcharge);
