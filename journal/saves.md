@@ -51,4 +51,9 @@ Under faults, a relay resets a connection in place of one answer in ten, and abo
 ## What is not done
 - A load does not read ahead. It holds one pack in the caller's memory, and an object larger than a pack is one by itself.
 - A part of a load that runs after the end cannot be told from the first part of another load, so it leaves a `loading` job.
-- A save looks at the manifest just before it replaces it. If it is paused between the two while two other saves at that place run one after the other, it writes a manifest whose packs have gone. A conditional write would close that on S3, but not on NFS.
+
+## A save that is overtaken
+A save looks at the manifest just before it replaces it. Paused between the two while two other saves at that place ran, it wrote a manifest whose packs had gone, and the last save's was lost. This was found by reading.
+Each save now writes a spare of its manifest first, and afterwards puts back the spare of any later save that has appeared. If it is killed just between, a load is refused, and the spare must be copied by hand. `test_a_save_that_is_overtaken_by_two_others_leaves_the_last` shows it.
+
+A conditional write would close the window on S3, but not on NFS. To let a load fall back on a spare would give an older save for a damaged one, with no error.

@@ -65,6 +65,8 @@ def serve(request: Request) -> Response:
         return refused
     if fault == "hang":
         time.sleep(600)
+    while fault == "held" and not Path("go-on").exists():
+        time.sleep(0.01)
     failures = {"busy": ("SlowDown", 503), "late": ("InternalError", 200), "denied": ("No", 403)}
     if fault in failures:
         return error(*failures[fault])

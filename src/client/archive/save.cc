@@ -19,6 +19,7 @@ namespace {
 
 constexpr std::uint64_t kLargestPack = 128 * kMiB;  // Unless it has only one object.
 constexpr std::size_t kMostInPack = 32'768;
+constexpr std::string_view kSpare = "manifest.spare";  // After a save's prefix.
 
 struct ToSave {
   Ref ref;
@@ -53,6 +54,7 @@ class Saver {
   Result<> publish(std::string_view name, const SavedJob& contents);
   void assemble();
   Result<> commit(const Job& job);
+  Result<> restore_later_save(std::span<const std::string> known);
 
   Client& client_;
   Session& session_;
@@ -303,7 +305,7 @@ void Saver::assemble() {
 // of this id and the next may be another's who is saving, so they are left to a later save.
 Result<> Saver::commit(const Job& job) {
   assemble();
-  Result<std::vector<std::string>> names =
+  const Result<std::vector<std::string>> names =
       list_family(job.id).and_then([&](auto&&) { return place_.list(); });
   const Result<std::uint64_t> last = names.and_then([&](auto&&) { return read_last_id(); });
   if (!last) return fail(last.error());
@@ -311,11 +313,34 @@ Result<> Saver::commit(const Job& job) {
     return fail(ErrorCode::kSystem,
                 place_.url_of(kManifestName) + " has been replaced during this save: save again");
   }
-  std::erase_if(*names, [&](const std::string& name) {
+  std::vector<std::string> outdated = *names;
+  std::erase_if(outdated, [&](const std::string& name) {
     const std::optional<std::uint64_t> id = SavedJob::id_in(name);
     return !id || *id - saved_.id <= 1;
   });
-  return publish(kManifestName, saved_).map([&] { place_.remove(*names); });
+  return publish(saved_.prefix() + std::string(kSpare), saved_)
+      .and_then([&] { return publish(kManifestName, saved_); })
+      .and_then([&] { return restore_later_save(*names); })
+      .map([&] { place_.remove(outdated); });
+}
+
+// After a pause, this save may have replaced the manifest of a later one, which has removed its
+// packs. That one has written its spare first. REQUIRES: `known` are sorted.
+Result<> Saver::restore_later_save(std::span<const std::string> known) {
+  for (std::uint64_t current = saved_.id;;) {
+    Result<std::vector<std::string>> spares = place_.list();
+    if (!spares) return fail(spares.error());
+    std::erase_if(*spares, [&](const std::string& name) {
+      return !name.ends_with(kSpare) || SavedJob::id_in(name) <= current ||
+             std::ranges::binary_search(known, name);
+    });
+    if (spares->empty()) return {};
+    current = *SavedJob::id_in(spares->back());
+    const Result<std::optional<Buffer>> bytes = place_.read(spares->back());
+    if (!bytes) return fail(bytes.error());
+    if (!*bytes) continue;  // A still later save has removed it.
+    if (Result<> done = place_.write(kManifestName, std::array{Bytes(**bytes)}); !done) return done;
+  }
 }
 
 }  // namespace

@@ -141,6 +141,25 @@ def test_a_job_is_saved_to_a_bucket_whole_or_not_at_all(bucket, here):
     assert {key: here.get(ref) for key, ref in here.keys(loaded).items()} == saved
 
 
+def test_a_save_that_is_overtaken_by_two_others_leaves_the_last(bucket, here, background):
+    job = here.job("cohort")
+    here.put(b"GATTACA", job=job, key="first")
+    bucket.fail(r"PUT plasmid\.manifest held 1")
+    late = background(bucket.plasmid, "save", "cohort", "s3://lab/night")
+    wait_until(
+        lambda: any(re.match(r"PUT .*plasmid\.m", it) for it in bucket.requests()), "it waits"
+    )
+    here.put(b"ACGT", job=job, key="second")
+    for _ in range(2):
+        assert bucket.plasmid("save", "cohort", "s3://lab/night").returncode == 0
+    (bucket.home / "go-on").touch()
+    assert late.result().returncode == 0
+    here.end_job(job)
+    done = bucket.plasmid("load", "s3://lab/night")
+    assert done.returncode == 0, done.stderr
+    assert list(here.keys(here.jobs()[0])) == ["first", "second"]
+
+
 @pytest.mark.parametrize("shares", [True, False])
 def test_many_nodes_read_a_snapshots_bytes_from_the_bucket_once(bucket, start_cluster, shares):
     """Root has only a private copy, unless the node's is immutable."""

@@ -226,7 +226,7 @@ def test_the_files_of_a_save_that_never_ended_go_with_a_later_one(here, job, scr
     assert save_in_parts(here, job, scratch, [0, 1]) == [False] * 2
     for _ in range(2):
         here.save(job, scratch)
-    assert sorted(path.suffix for path in scratch.iterdir()) == [".manifest", ".pack"]
+    assert sorted(path.suffix for path in scratch.iterdir()) == [".manifest", ".pack", ".spare"]
 
 
 def test_a_part_of_a_load_that_has_failed_is_run_again(here, there, job, scratch):
