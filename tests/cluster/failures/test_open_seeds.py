@@ -123,6 +123,11 @@ def test_a_push_behind_thousands_of_others_hears_of_a_loss():
     run_disabled_unit_test("FarDown.DISABLED_APushBehindThousandsOfOthersHearsOfALoss")
 
 
+@pytest.mark.xfail(reason="journal/bugs/transfer-late-after-overlapping-faults.md")
+def test_an_answer_that_was_held_up_extends_no_deadline():
+    run_disabled_unit_test("Detection.DISABLED_AnAnswerThatWasHeldUpExtendsNoDeadline")
+
+
 @pytest.mark.soak
 @pytest.mark.xfail(reason="journal/bugs/transfer-short-cut-on-a-slow-full-link.md")
 def test_a_short_cut_on_a_slow_and_full_link_gives_no_error():

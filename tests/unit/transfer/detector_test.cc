@@ -60,6 +60,13 @@ TEST_F(Detection, ANodeThatHasJustAnsweredAnOldPingHasTimeForItsNextRound) {
   EXPECT_EQ(ticks_until_failure(call_), kConnectWithin);
 }
 
+TEST_F(Detection, DISABLED_AnAnswerThatWasHeldUpExtendsNoDeadline) {
+  const wire::NodePong last_before_its_end{now_.time_since_epoch().count(), 1};
+  pass(kPatience);
+  hear(1, encoded(last_before_its_end));
+  EXPECT_LE(kPatience + ticks_until_failure(call_), kTicksPerTimeout);
+}
+
 TEST_F(Detection, AnAnswerFromBeforeAnyClockProvesNothing) {
   for (Ticks tick = 0; tick < kProbeAfter + kPatience; ++tick, pass(1)) {
     hear(1, encoded(wire::NodePong{std::numeric_limits<std::int64_t>::min() + 1, 1}));
