@@ -1,6 +1,6 @@
 # Threads are counted with their decisions, and none exists only to send
 
-2027-01-10. **Stands.** It follows [the first work on `dense` with the defaults](dense-with-the-defaults.md). `dense` is now at about 1.37 times its [wire limit](README.md#terms), cold and warm, and both goals are still missed.
+2027-01-10. **Stands.** It follows [the first work on `dense` with the defaults](dense-with-the-defaults.md). `dense` is now at 1.46 times its [wire limit](README.md#terms) cold, which misses the goal of 1.3, and at 1.35 warm, which just meets its goal in the median.
 
 ## The benchmark disagreed with its limit
 The limit spreads second copies evenly. In the benchmark, **85% of them stayed on the producers' node,** so a warm run moved 72% of the bytes that the limit counts.
@@ -63,6 +63,17 @@ A pool might pay on a producer that has a machine to itself. We could not show t
 
 Together with other work on the lock, that gave 1.33, 1.33 and 1.28 s warm, and 1.90 and 1.87 s cold. **We did not time the three changes apart,** nor alternate them with the commit before.
 What it costs: the nodes take about 41 CPU s cold instead of 37, and 19 warm instead of 15. A reader that makes fewer than 50 lone reads a second finds longer queues, by a few milliseconds at worst; that was not measured.
+
+## The result
+These are runs of 79ef2d44 on a further machine, with a seed that nothing was tuned on, and with every byte compared. Ray's two runs alternated with ours.
+
+| | Seconds | Over the limit | Goal |
+|---|---|---|---|
+| Cold | 1.96, 2.08, 2.00 | 1.43, 1.51, 1.46 | 1.3. **Missed** |
+| Warm | 1.40, 1.31, 1.24 | 1.45, 1.35, 1.28 | 1.35 |
+| Ray 2.61.0, cold, in clear text with one copy | 46.5, 46.7 | | 30 times ours. **Missed:** 23 |
+
+**So no gain is shown for a cold run,** which now takes more CPU time. An encrypted pair moved 68 Gbit/s at 1.16 CPU s/GB. That is 0.78 of [the floor's](encryption.md) rate at 1.38 times its CPU time, though the floor was measured on another machine.
 
 ## The other profiles
 These are single cold runs. The last two columns alternated, each with its own benchmark.
