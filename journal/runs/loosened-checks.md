@@ -88,3 +88,7 @@ Their authors sent most of these to the same tester.
 | The README has two examples, and not three. Small changes of helpers, of the ambushes and of a planted bug | As strict |
 
 The tester's own changes to the promise check's rules are in [that run](promise-check-3.0.md). Nobody else has read them.
+
+## Two changes at c4fd25d7
+- **Seed 20000000174** freed the name of a put that had raised, on a life that the catalog never admitted, and got `InvalidArgument`. No user can have that name, and the answer is true. The check now allows it for a put that raised for just that reason.
+- **`idle-things`** counts a call of the allocator as one step, since one such call took 6,500. With `--seed 3` its tick still differs by 4,300 instructions, and with `--seed 1` by as many the other way. So some periodic work seems to fall into the counted tick or not, which is not traced. Any change can move that into the seed that the tests run.
