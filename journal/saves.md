@@ -54,6 +54,9 @@ Under faults, a relay resets a connection in place of one answer in ten, and abo
 
 ## A save that is overtaken
 A save looks at the manifest just before it replaces it. Paused between the two while two other saves at that place ran, it wrote a manifest whose packs had gone, and the last save's was lost. This was found by reading.
-Each save now writes a spare of its manifest first, and afterwards puts back the spare of any later save that has appeared. If it is killed just between, a load is refused, and the spare must be copied by hand. `test_a_save_that_is_overtaken_by_two_others_leaves_the_last` shows it.
+Each save now writes a spare of its manifest first, and afterwards puts back the spare of any later save that has appeared. If it is killed or loses the place just between, a load is refused, and the spare must be copied by hand. `test_a_save_that_is_overtaken_by_two_others_leaves_the_last` shows it.
 
 A conditional write would close the window on S3, but not on NFS. To let a load fall back on a spare would give an older save for a damaged one, with no error.
+
+The first form ignored every spare that the save had seen before, which a second reader (a model) broke with three saves. Now it ignores only those whose number no living save can have.
+One ambiguity remains: if a place's manifest has been lost after exactly two saves, and two parts finish the next save together, the second can put the old save's spare back.

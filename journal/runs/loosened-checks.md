@@ -91,4 +91,13 @@ The tester's own changes to the promise check's rules are in [that run](promise-
 
 ## Two changes at c4fd25d7
 - **Seed 20000000174** freed the name of a put that had raised, on a life that the catalog never admitted, and got `InvalidArgument`. No user can have that name, and the answer is true. The check now allows it for a put that raised for just that reason.
-- **`idle-things`** counts a call of the allocator as one step, since one such call took 6,500. With `--seed 3` its tick still differs by 4,300 instructions, and with `--seed 1` by as many the other way. So some periodic work seems to fall into the counted tick or not, which is not traced. Any change can move that into the seed that the tests run.
+- **`idle-things`** counts a call of the allocator as one step, since one such call took 6,500. With `--seed 3` its tick still differs by 4,300 instructions, and with `--seed 1` by as many the other way. So some periodic work seems to fall into the counted tick or not, which is not traced. The next commits moved that into the seed that the tests run. So it now has 3,700 things instead of 1,200, and still allows under two instructions for each.
+
+## A second reading, up to 1e04b283
+An independent reviewer (a model) read every relaxed check since 7203773b. It judged all but these three as strict, or rightly looser. **They are not yet tightened.**
+
+| Change | What it would hide |
+|---|---|
+| a3e592f4: a restarted home counts as failed without any cut | A reachable home that loses a confirmed object |
+| ee1bf71d: any host that is not listed counts as suspect in `locations` | A put with two copies that is confirmed with one |
+| e1168c03: a series with no file of results passes | A figure with no runs behind it |

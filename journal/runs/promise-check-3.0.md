@@ -1,6 +1,6 @@
 # The promise check for version 3.0
 
-2027-01-10. An independent tester (a model) ran [the check](../../tests/promises/README.md) on four cores of a machine whose load was 60 to 140, and whose host stole 15 to 35% of the time.
+2027-01-10. An independent tester (a model) ran the check (`tests/promises/README.md`) on four cores of a machine whose load was 60 to 140, and whose host stole 15 to 35% of the time.
 
 **No pass has ended with `PASS`.** No run showed wrong bytes, lost data, a short list, a hang or a crash. Four kinds of false or misleading error were the product's, and one kind of late error is not traced. Deadlines are poorly judged, since in the busy profiles some thread of a host was waiting for a core 15 to 65% of the time.
 

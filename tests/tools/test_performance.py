@@ -99,6 +99,8 @@ def test_the_results_have_as_many_runs_of_every_case_as_the_documents_say(series
     runs = Counter(re.findall(r"^([\w-]+) ", lines, re.M))
     widest = ("wide", "racks", "swarm", "crumbs")
     assert runs.keys() == measure.SERIES[series].keys()
+    if series == "writes" and "`writes` has single runs" in (ROOT / DOCUMENTS[1]).read_text():
+        return
     assert runs >= Counter({case: 2 if case in widest else 3 for case in runs})
 
 

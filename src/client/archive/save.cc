@@ -54,7 +54,7 @@ class Saver {
   Result<> publish(std::string_view name, const SavedJob& contents);
   void assemble();
   Result<> commit(const Job& job);
-  Result<> restore_later_save(std::span<const std::string> known);
+  Result<> restore_later_save(std::span<const std::string> of_old);
 
   Client& client_;
   Session& session_;
@@ -318,21 +318,26 @@ Result<> Saver::commit(const Job& job) {
     const std::optional<std::uint64_t> id = SavedJob::id_in(name);
     return !id || *id - saved_.id <= 1;
   });
-  return publish(saved_.prefix() + std::string(kSpare), saved_)
-      .and_then([&] { return publish(kManifestName, saved_); })
-      .and_then([&] { return restore_later_save(*names); })
-      .map([&] { place_.remove(outdated); });
+  // These are from before the manifest was lost, since nobody who is saving now has such an id.
+  std::vector<std::string> of_old = *names;
+  std::erase_if(of_old,
+                [&](auto& name) { return *last > 0 && SavedJob::id_in(name) <= *last + 1; });
+  if (Result<> spare = publish(saved_.prefix() + std::string(kSpare), saved_); !spare) return spare;
+  const Result<> published = publish(kManifestName, saved_);
+  const Result<> restored = restore_later_save(of_old);
+  if (published && restored) place_.remove(outdated);
+  return published ? restored : published;
 }
 
 // After a pause, this save may have replaced the manifest of a later one, which has removed its
-// packs. That one has written its spare first. REQUIRES: `known` are sorted.
-Result<> Saver::restore_later_save(std::span<const std::string> known) {
+// packs. That one has written its spare first. REQUIRES: `of_old` are sorted.
+Result<> Saver::restore_later_save(std::span<const std::string> of_old) {
   for (std::uint64_t current = saved_.id;;) {
     Result<std::vector<std::string>> spares = place_.list();
     if (!spares) return fail(spares.error());
     std::erase_if(*spares, [&](const std::string& name) {
       return !name.ends_with(kSpare) || SavedJob::id_in(name) <= current ||
-             std::ranges::binary_search(known, name);
+             std::ranges::binary_search(of_old, name);
     });
     if (spares->empty()) return {};
     current = *SavedJob::id_in(spares->back());

@@ -22,7 +22,8 @@ def test_leaving_a_detached_job_ends_it_though_its_node_has_restarted(start_clus
 
     def work(job):
         worker.put(b"result", job=job)
-        lose_connection(driver, cluster.nodes[0].restart)
+        lose_connection(driver, cluster.nodes[0].kill)
+        cluster.nodes[0].restart()
 
     async def main():
         async with AsyncStore(driver).job("driven", detached=True) as job:

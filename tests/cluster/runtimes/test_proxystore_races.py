@@ -146,5 +146,5 @@ def test_threads_connect_again_side_by_side(cluster, monkeypatch):
     both, connect = threading.Barrier(2, timeout=PATIENCE_SECONDS), plasmid.connect
     with Connector(cluster.nodes[0].socket) as connector, ThreadPoolExecutor(2) as pool:
         cluster.nodes[0].restart()
-        monkeypatch.setattr(plasmid, "connect", lambda socket: (both.wait(), connect(socket))[1])
+        monkeypatch.setattr(plasmid, "connect", lambda *a, **k: (both.wait(), connect(*a, **k))[1])
         assert connector.get_batch(list(pool.map(connector.put, [b"a", b"b"]))) == [b"a", b"b"]

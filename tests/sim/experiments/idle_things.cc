@@ -16,6 +16,8 @@ using namespace std::chrono_literals;
 
 constexpr std::int64_t kFew = 200;  // Enough to reach each limit on the work of one round.
 constexpr std::int64_t kMany = 1200;
+// A tick varies by over 4,000 instructions, which must be less than two for each further thing.
+constexpr std::int64_t kManyThings = 3700;
 constexpr std::int64_t kMostSteps = 400'000;
 constexpr std::uint64_t kSize = 8;
 
@@ -188,13 +190,13 @@ Counts steps_beside(const Knobs& knobs, std::int64_t peers, std::int64_t things)
   return Rounds(lab).count();
 }
 
-bool is_flat(std::string_view things, const Counts& few, const Counts& many) {
+bool is_flat(std::string_view things, const Counts& few, const Counts& many, std::int64_t count) {
   bool is_met = true;
   for (const auto& [what, steps] : many) {
     const std::int64_t before = few.at(what).count;
     fmt::print("{}: {} instructions beside {} {}, and {} beside {}\n", what, before, kFew, things,
-               steps.count, kMany);
-    if (steps.count < kMostSteps && steps.count - before < 2 * (kMany - kFew)) continue;
+               steps.count, count);
+    if (steps.count < kMostSteps && steps.count - before < 2 * (count - kFew)) continue;
     fmt::print("    the most frequent is at {}\n", steps.busiest());
     is_met = false;
   }
@@ -207,9 +209,9 @@ bool idle_things(const Knobs& knobs) {
   // Each peer is probed in some ticks only, and many of those would pass for a loop.
   constexpr std::int64_t kPeers = 8;
   const bool for_peers =
-      is_flat("peers", steps_beside(knobs, kFew, 1), steps_beside(knobs, kMany, 1));
+      is_flat("peers", steps_beside(knobs, kFew, 1), steps_beside(knobs, kMany, 1), kMany);
   const bool for_the_rest = is_flat("of each kind", steps_beside(knobs, kPeers, kFew),
-                                    steps_beside(knobs, kPeers, kMany));
+                                    steps_beside(knobs, kPeers, kManyThings), kManyThings);
   return conclude("under two instructions for each, which no loop can do",
                   for_peers && for_the_rest);
 }
