@@ -184,7 +184,7 @@ class Rounds {
 Counts steps_beside(const Knobs& knobs, std::int64_t peers, std::int64_t things) {
   Lab lab(knobs, {.nodes = static_cast<NodeId>(peers),
                   .cores = 64,
-                  .store_bytes = 64 * kMiB,
+                  .store_bytes = things > 1 ? 1024 * kMiB : 64 * kMiB,
                   .has_datasets = true});
   fill(lab, things);
   return Rounds(lab).count();
