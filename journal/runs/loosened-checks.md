@@ -101,3 +101,7 @@ An independent reviewer (a model) read every relaxed check since 7203773b. It ju
 | a3e592f4: a restarted home counts as failed without any cut | A reachable home that loses a confirmed object |
 | ee1bf71d: any host that is not listed counts as suspect in `locations` | A put with two copies that is confirmed with one |
 | e1168c03: a series with no file of results passes | A figure with no runs behind it |
+
+## The fuzzer of datasets
+A holder that has long failed to reach a founder acts as a second steward, and then keeps its frees to itself. We first blamed the heirs that take over at *suspect*. The founder hears of it from the catalog, but in this fuzzer each node has a catalog of its own. An input with a long silence so left two primaries, and passed once the freeing node had heard the founder again.
+The last frees now wait for that, and must then take effect as before. Nobody else has checked this change.

@@ -157,6 +157,17 @@ class Scene : ClusterScene {
     for (auto& machine : machines_) {
       while (!machine->opens.empty()) close(*machine);
     }
+    // Each node has a catalog of its own, so a founder never hears of a free that went to its heir.
+    const Time healed_by = now_ + (2 * kTimeout);
+    Core& core = machines_[0]->node.core();
+    const auto goes_to_founder = [&](const Key& key) {
+      Shares& shares = core.transfer().roster().shares();
+      const Share* share = shares.find(wire::named_by(key).share.owner);
+      return share == nullptr ||
+             core.transfer().peers().address(shares.steward_of(share->id)) == share->owner_node;
+    };
+    run_until(
+        [&](auto&) { return now_ >= healed_by || std::ranges::all_of(puts_, goes_to_founder); });
     for (const Key& key : puts_)
       machines_[0]->say(wire::FreeDataset{machines_[0]->next_tag++, key});
     run_until([](Machine& machine) {
