@@ -105,3 +105,7 @@ An independent reviewer (a model) read every relaxed check since 7203773b. It ju
 ## The fuzzer of datasets
 A holder that has long failed to reach a founder acts as a second steward, and then keeps its frees to itself. We first blamed the heirs that take over at *suspect*. The founder hears of it from the catalog, but in this fuzzer each node has a catalog of its own. An input with a long silence so left two primaries, and passed once the freeing node had heard the founder again.
 The last frees now wait for that, and must then take effect as before. Nobody else has checked this change.
+
+## A freed object, on a node that is cut off
+At 7701f716 the fault test once found no cause for an `ObjectLost`. The object was detached, and had been freed 1.7 s before. The reader's node had cached it, and was now cut off from all others. The checker still counted that copy.
+It now allows this error only for a freed, detached object on a node that reaches no other. `ObjectFreed` would be the better answer, and why the node no longer knew of the free is not traced. The guarantees' exception now names this case. Nobody else has checked the change.

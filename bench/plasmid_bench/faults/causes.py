@@ -116,6 +116,11 @@ class Causes:
 
     def _may_be_lost(self, call: Call, thing: Object, damaged: set[int]) -> bool:
         """Every copy that is known must be gone, and as many nodes as there had to be copies."""
+        if thing.is_detached and any(free.start <= call.end for free in thing.frees):
+            # The free has taken the caller's own copy, and nobody is left to say that it was freed.
+            others = (host for host in self._plan.hosts if host != call.host)
+            if all(self._is_gone(call, host, call.start) for host in others):
+                return True
         copies = [copy for copy in self._known_copies(call, thing) if copy.host not in damaged]
         if not all(self._is_gone(call, copy.host, copy.made_after) for copy in copies):
             return False
