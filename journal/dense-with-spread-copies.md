@@ -97,3 +97,7 @@ An encrypted pair reaches 82 Gbit/s, close to the floor's 88, but only after 80 
 - **That the send window was the bottleneck.** It was full because the threads behind it were.
 - **That threads which never wait for the lock would save the CPU time of that wait.** Their wakeups cost more.
 - **That more threads would shorten a cold run.** They move time between the index and the arguments.
+
+## At cbfd9f02
+With forwarding in crowded stores merged, three runs alternated with 75cb22ab on 32 idle cores. Cold took 1.88, 1.89 and 1.83 s (1.37 times the limit), against 3.58, 2.77 and 2.94.
+Warm took 1.26, 1.25 and 1.25 s (1.30), against 1.88 and 1.86. The old commit's first warm run was cut off by our limit of time.
