@@ -135,3 +135,11 @@ The waves are `plasmid bench wave --scale 0.33 --arguments 4000`, with arguments
 - **That a straggler's place on the rings starves it.** Giving prompt neighbours a larger share was meant to cure that, and did not.
 - **That the regression came of stragglers' requests queueing behind their own uploads.** That guess may still explain why the last three tasks send at the cap and end up to 2.4 s after the median, but we have not tested it.
 - **That a host need print only its own error.** That may be a consequence of another host's, so each now prints rank 0's verdict too.
+
+## The questions for version 3
+One machine can show the job's rate, its count or its width, but not all three, and it cannot tell a failed node from a starved one.
+
+1. **Where does the time go in the job at full size?** That is `larkspur` with the defaults: 600 machines, a 3 GB index and 2 million arguments. It has never run. A store takes 4.8 GB, so these machines need two cores each.
+2. **With a core for each of 600 nodes, does any call on a surviving machine fail in a wave during writes?** Five waves of each kind, with the catalog on etcd, beside bare TCP. With the newcomers and etcd that is 663 hosts, six to a machine.
+
+Sixteen machines first show that the build starts there, that a victim can cut itself off, and what their links carry.

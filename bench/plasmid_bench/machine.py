@@ -58,11 +58,16 @@ def own_memory(pid: int) -> int:
 
 def busy_seconds() -> float:
     """CPU time spent on the cores that this process may use, in the kernel and interrupts too."""
+    return core_seconds()[0]
+
+
+def core_seconds() -> list[float]:
+    """How long those cores have been busy, waiting for a disk, taken by a hypervisor, and idle."""
     usable = {f"cpu{core}" for core in os.sched_getaffinity(0)}
     rows = (line.split() for line in Path("/proc/stat").read_text().splitlines())
-    ticks = np.sum([list(map(int, row[1:8])) for row in rows if row[0] in usable], axis=0)
-    user, nice, system, _idle, _iowait, irq, softirq = ticks.tolist()
-    return (user + nice + system + irq + softirq) / _TICKS_PER_SECOND
+    ticks = np.sum([list(map(int, row[1:9])) for row in rows if row[0] in usable], axis=0)
+    user, nice, system, idle, iowait, irq, softirq, steal = (ticks / _TICKS_PER_SECOND).tolist()
+    return [user + nice + system + irq + softirq, iowait, steal, idle]
 
 
 def cpu_seconds(pids: Iterable[int]) -> float:

@@ -14,11 +14,16 @@ _PASS = 0xFFFFFFFF  # TC_ACT_UNSPEC
 _HOOKS = {"cut": ("ingress", "egress"), "cut sending": ("egress",), "cut receiving": ("ingress",)}
 
 
+def device_to(peer: str) -> str:
+    """The network device that leads to this address."""
+    return json.loads(_run("ip", "-json", "route", "get", peer))[0]["dev"]
+
+
 class Cutter:
     """Swallows TCP to and from `port` on the device that leads to `peer`, and nothing else."""
 
     def __init__(self, peer: str, port: int) -> None:
-        self._device = json.loads(_run("ip", "-json", "route", "get", peer))[0]["dev"]
+        self._device = device_to(peer)
         if self._device == "lo":
             raise BenchError("hosts that share a loopback device cannot be cut: use --no-cuts")
         self._port = port

@@ -2,7 +2,6 @@
 
 import contextlib
 import dataclasses
-import socket
 from argparse import Namespace
 from functools import partial
 from typing import Any
@@ -11,8 +10,8 @@ import numpy as np
 
 import plasmid
 from plasmid_bench import machine
-from plasmid_bench.faults.cut import Cutter
-from plasmid_bench.job import one_run, tcp_across_hosts
+from plasmid_bench.faults.cut import Cutter, device_to
+from plasmid_bench.job import breakdown, one_run, tcp_across_hosts
 from plasmid_bench.job.host import Host, agree, common_moment
 from plasmid_bench.job.roles import Driver, Producer, Task
 from plasmid_bench.job.workload import DRIVER, Profile, Workload
@@ -20,13 +19,16 @@ from plasmid_bench.meeting import Meeting
 from plasmid_bench.report import describe_size, progress
 from plasmid_bench.workers import sleep_until
 
-_SHARED_OPTIONS = ("mode", "runs", "seed", "batch", "gather", "node_options", "etcd", "against")
+_SHARED_OPTIONS = (
+    *("mode", "runs", "seed", "batch", "gather"),
+    *("node_options", "etcd", "against", "timeline"),
+)
 
 
 def measure(
     meeting: Meeting, profile: Profile, options: Namespace, number: int, warm: bool, variant: str
-) -> one_run.Figures:
-    """Runs the workload once, in step with the other hosts. All return the same figures."""
+) -> dict[str, Any]:
+    """Runs the workload once, in step with the other hosts. All return the same numbers."""
     with contextlib.ExitStack() as cleanup, meeting.sharing_failures():
         plan = {name: getattr(options, name) for name in _SHARED_OPTIONS}
         key = agree(meeting, plan | dataclasses.asdict(profile))
@@ -40,11 +42,16 @@ def measure(
         host.prepare()
         own = host.run_clock(faulty=variant == profile.fault)
         progress("  the clock has stopped; checking")
+        records: list[breakdown.Record] = []
+        if options.timeline:
+            meeting.step("the records", own.pop("record"), records.extend)
+        if records := records[: profile.nodes]:
+            breakdown.print_tables(records, profile.rate)
         own["checked_bytes"] = host.check()
         figures = meeting.step("the check", own, partial(_combine, workload))
         progress(f"  {one_run.headline(figures)}")
         progress(f"  all {describe_size(figures['checked_bytes'])} are right")
-        return figures
+        return figures | ({"hosts": records} if records else {})
 
 
 def _over_tcp(meeting: Meeting, workload: Workload, patience: float) -> one_run.Figures:
@@ -99,7 +106,10 @@ class _Host(Host):
         """Returns this host's own figures, once every host's worker is done."""
         _, error = self.meeting.clock_offset()
         start = common_moment(self.meeting)
-        with machine.Sampler(machine.available_memory, 0.1) as memory:
+        with (
+            machine.Sampler(machine.available_memory, 0.1) as memory,
+            self._recording(start) as record,
+        ):
             if self.rank != DRIVER:
                 self.worker.tell("run", start)
             sleep_until(start)
@@ -113,12 +123,23 @@ class _Host(Host):
             self.meeting.step("the job")  # A host that is done still serves the others.
             usage = {name: spent - before[name] for name, spent in self._cpu_seconds().items()}
         usage["peak_memory_gb"] = (self._memory_before - min(memory.samples)) / 1e9
+        if self._options.timeline:
+            calls = self.ask("timing", "call_seconds") if phases else []
+            record |= {"phases": phases, "call_seconds": np.round(calls, 4).tolist()}
         return {
+            "record": record,
             "phases": phases,
             "usage": usage,
             "node_private_bytes": machine.private_memory(self.node.pid),
             "clock_error_seconds": error,
         }
+
+    def _recording(self, start: float) -> contextlib.AbstractContextManager[breakdown.Record]:
+        if not self._options.timeline:
+            return contextlib.nullcontext({})
+        return breakdown.recording(
+            start, device_to(self.elsewhere()), self.node.pid, self.worker.pid
+        )
 
     def check(self) -> int:
         """Compares all that this host's task holds with what was put."""
@@ -128,8 +149,7 @@ class _Host(Host):
         """Freezes the node or cuts its port off. The benchmark's own port goes on working."""
         cutter = None
         if self._workload.profile.fault == "cut-relay":
-            driver = socket.gethostbyname(self.hosts.names[DRIVER].partition(":")[0])
-            cutter = Cutter(driver, self.hosts.own_address()[1])
+            cutter = Cutter(self.elsewhere(), self.hosts.own_address()[1])
         sleep_until(moment)
         if cutter:
             self._cleanup.enter_context(cutter.cut("cut"))

@@ -149,12 +149,15 @@ class Host:
         """What it returns cuts this host's port off, and these. The benchmark's goes on working."""
         cuts = []
         if not self._options.no_cuts:
-            machines = self.hosts.machines
-            elsewhere = next(r for r, m in enumerate(machines) if m != machines[self.rank])
-            peer = socket.gethostbyname(self.hosts.address(elsewhere)[0])
             ports = (self.hosts.own_address()[1], *more_ports)
-            cuts = [Cutter(peer, port).cut("cut") for port in ports]
+            cuts = [Cutter(self.elsewhere(), port).cut("cut") for port in ports]
         return partial(self._enter, cuts)
+
+    def elsewhere(self) -> str:
+        """The address of another machine, if there is one."""
+        machines = self.hosts.machines
+        rank = next((r for r, m in enumerate(machines) if m != machines[self.rank]), 0)
+        return socket.gethostbyname(self.hosts.address(rank)[0])
 
     def _enter(self, cuts: Sequence[contextlib.AbstractContextManager]) -> None:
         for cut in cuts:

@@ -21,6 +21,11 @@ from plasmid_bench.workers import sleep_until
 
 class _Role:
     _store: plasmid.Store
+    _call_seconds: Sequence[float] = ()
+
+    def call_seconds(self) -> Sequence[float]:
+        """How long each scatter or gather took."""
+        return self._call_seconds
 
     def primary_bytes(self) -> int:
         """What this worker's node holds that is not cache."""
@@ -88,9 +93,12 @@ class Producer(_Role):
         """Returns when every argument is saved and its ref is sent."""
         sleep_until(start)
         scattered = time.monotonic()
+        self._call_seconds = seconds = []
         for begin, buffers, nodes, mail in self._calls:
+            began = time.monotonic()
             refs = self._store.scatter(buffers, nodes, **self._options)
             scattered = time.monotonic()
+            seconds.append(scattered - began)
             for mailbox, places in mail.items():
                 mailbox.send([(begin + place, refs[place]) for place in places])
         return {"scatters_done": scattered - start}
@@ -152,11 +160,13 @@ class Task(_Role):
     def _gather(self, start: float) -> dict[str, float]:
         sleep_until(start)
         received = time.monotonic()
+        self._call_seconds = seconds = []
         while missing := len(self._expected) - len(self._numbers):
             numbers, refs = self._mailbox.receive(1 if self._eager else missing, missing)
             received = time.monotonic()
             self._numbers += numbers
             self._arguments += self._store.get_many(refs)
+            seconds.append(time.monotonic() - received)
         return {"refs_received": received, "gathers_done": time.monotonic()}
 
     def check(self) -> int:

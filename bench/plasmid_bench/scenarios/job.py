@@ -82,7 +82,7 @@ def add_options(add: Callable[..., object]) -> None:
         default="eager",
         help="gather the refs that have come so far (default), or wait and gather all at once",
     )
-    add("--timeline", action="store_true", help="print the links' rates and the nodes' CPU use")
+    add("--timeline", action="store_true", help="print where the time goes, on links and cores")
     racks.add_options(add)
     _add_variants(add)
     add_host_options(add)

@@ -76,6 +76,20 @@ def test_hosts_run_the_job_cold_and_warm_and_rank_0_reports(launcher, tmp_path):
         assert cold["over_wire_limit"] == cold["seconds"] / cold["wire_limit_seconds"] > 0
 
 
+def test_rank_0_says_where_the_time_went(launcher, tmp_path):
+    options = ["--runs=1", "--mode=cold", "--batch=30", "--timeline"]
+    others = [launcher.start(rank, *options) for rank in range(1, HOSTS)]
+    said = launcher.start(0, *options, f"--json={tmp_path}/out").communicate()[0]
+    assert [(host.communicate()[0], host.wait()) for host in others] == [("", 0)] * len(others)
+
+    (run,) = json.loads((tmp_path / "out").read_text())["cold"]["runs"]
+    assert [len(host["call_seconds"]) for host in run["hosts"][-2:]] == [4, 4]
+    last = next(line for line in said.splitlines() if line.startswith("the job")).split()[-1]
+    assert last == f"{run['seconds']:.2f}"
+    states = said.partition("percent of the time\n")[2].partition("\n\n")[0].splitlines()[1:]
+    assert sum(float(line.split()[-1]) for line in states) == pytest.approx(100, abs=0.1)
+
+
 @pytest.mark.parametrize("rank", [0, 3, HOSTS - 1])
 def test_a_host_that_dies_is_named_by_all_the_others(launcher, rank):
     hosts = launcher.start_all(ENDLESS)
