@@ -162,14 +162,14 @@ class History:
     def frozen(self, who, edges=MAYBE) -> list:
         return self.spans("freeze_worker", edges, who=who) if who else []
 
-    def silence(self, a, b, who=None) -> list:
+    def silence(self, a, b, who=None, down=MAYBE) -> list:
         """When node `b`, or the worker `who` on it, may not have answered node `a`."""
         freezes = (
             self.spans("freeze_node", MAYBE, a)
             + self.spans("freeze_node", MAYBE, b)
             + self.frozen(who)
         )
-        return merged(freezes + self.cut(a, b, MAYBE) + self.cut(b, a, MAYBE) + self.down(b, MAYBE))
+        return merged(freezes + self.cut(a, b, MAYBE) + self.cut(b, a, MAYBE) + self.down(b, down))
 
     def trouble(self, a=None, b=None, who=None) -> list:
         """Silence, or noise on the wire, between two nodes or anywhere."""
@@ -226,10 +226,10 @@ class History:
         events = self.events["removal"]
         return [e for e in events if e.host == host and e.t[3] >= start and e.t[3] <= end]
 
-    def seems_dead(self, call, b, who=None, a=None) -> bool:
+    def seems_dead(self, call, b, who=None, a=None, down=MAYBE) -> bool:
         """Was it dead, or silent for half of the last timeout, at some moment of the call?"""
-        silence = self.silence(call.host if a is None else a, b, who)
-        is_down = bool(touching(self.down(b, MAYBE), call.start, call.end))
+        silence = self.silence(call.host if a is None else a, b, who, down)
+        is_down = bool(touching(self.down(b, down), call.start, call.end))
         return is_down or self._fills_half_a_timeout(silence, call)
 
     def taken_for_down(self, a, start, end) -> set:

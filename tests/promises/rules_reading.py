@@ -327,10 +327,16 @@ class ReadingRules(Verdict):
                     call,
                 )
 
-    def is_suspect(self, call, host) -> bool:
+    def is_suspect(self, call, thing, host) -> bool:
         """Heirs take over from a founder that is still silent, after as little as T/5."""
         spans = touching(self.h.silence(call.host, host), call.start, call.end)
-        return any(start <= call.end - self.T / 5 for start, _ in spans)
+        is_founder = thing.job and host == thing.put.host
+        return is_founder and any(start <= call.end - self.T / 5 for start, _ in spans)
+
+    def may_have_taken(self, thing, host) -> bool:
+        """A node that was dead or frozen for all of a put has confirmed no copy."""
+        away = self.h.down(host, SURELY) + self.h.spans("freeze_node", SURELY, host)
+        return not any(start <= thing.put.start and thing.put.end <= end for start, end in away)
 
     def locations(self, call):
         h, thing = self.h, self.things[call.objs[0]]
@@ -352,10 +358,11 @@ class ReadingRules(Verdict):
                 host
                 for host in h.hosts
                 if host not in named
+                and self.may_have_taken(thing, host)
                 and (
                     any(h.seems_dead(since_put, host, a=a) for a in answering)
                     or h.draining(host, thing.put.start, call.end)
-                    or (thing.job and self.is_suspect(call, host))
+                    or self.is_suspect(call, thing, host)
                 )
             ]
             if call.start < thing.put.end + self.T:

@@ -161,7 +161,29 @@ def scatter_to_a_frozen_node(s, bad):
     s.call("scatter", 2, 20, 21.8, "NodeUnreachable", **facts)
 
 
+def home_that_has_yet_to_join(s, bad):
+    s.event("freeze_catalog", 8, 30)
+    s.restart(1, 9)
+    s.event("cut", 19, 25, pairs=[[3 if bad else 1, 2]])
+    s.call("get", 2, 20, 21.8, "ObjectLost")
+
+
+def suspect_left_out(s, bad):
+    job(s, copies=2)
+    s.freeze(3 if bad else 0, 10.2, 10.9)
+    s.call("locations", 2, 10.6, 10.8, None, holders=[1])
+
+
+def second_copy_on_a_dead_node(s, bad):
+    s.put["copies"] = 2
+    die(s, 3, 9 if bad else 10.15, 30)
+    s.call("locations", 0, 10.2, 10.3, None, holders=[1])
+
+
 JOB_CASES = [
+    ("lost_cause", home_that_has_yet_to_join),
+    ("copies_made", suspect_left_out),
+    ("copies_made", second_copy_on_a_dead_node),
     ("unreachable_cause", scatter_to_a_frozen_node),
     ("home_named", passed_over),
     ("lost_cause", rack_of_two),

@@ -356,7 +356,7 @@ class Verdict:
         if sound := [
             host
             for host in self.sure_holders(call, thing)
-            if not h.seems_dead(call, host, a=reader)
+            if not self.holder_failed(call, thing, host, reader)
         ]:
             return f"though nodes {sorted(sound)} had it and answered"
         # Losses add up only within one storm, since each calm leaves time to repair them. Damage
@@ -368,10 +368,9 @@ class Verdict:
         for host in h.hosts:
             if thing.job and self.has_only_drained(call, host, reader):
                 continue
-            # A new life can take an object, and be cut off before it has surely joined.
-            is_new_home = host == thing.home and not h.stops(host, thing.put.start, call.end)
-            is_counted = touching(h.down(host, MAYBE), call.start, call.start) and not is_new_home
-            kills[self.storm_at(call.end)] += h.seems_dead(call, host, a=reader) and not is_counted
+            is_down = touching(h.down(host, MAYBE), call.start, call.start)
+            if not is_down or self.is_living_home(call, thing, host):
+                kills[self.storm_at(call.end)] += self.holder_failed(call, thing, host, reader)
         damaged = sum(h.damaged(thing, host, end=call.end) for host in h.hosts)
         orderly = sum(life.how == "expired" and life.status == 0 for life in stops)
         if thing.job and 0 < orderly == kills.total() + damaged:
@@ -385,6 +384,14 @@ class Verdict:
             if losses < thing.copies
             else ""
         )
+
+    def is_living_home(self, call, thing, host) -> bool:
+        return host == thing.home and not self.h.stops(host, thing.put.start, call.end)
+
+    def holder_failed(self, call, thing, host, reader) -> bool:
+        """A home that took the object must serve it, even if the catalog has yet to admit it."""
+        down = SURELY if self.is_living_home(call, thing, host) else MAYBE
+        return self.h.seems_dead(call, host, a=reader, down=down)
 
     def outlasts_its_storms(self, thing) -> bool:
         return self.h.settings.get("one_rack") and thing.copies > 1

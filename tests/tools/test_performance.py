@@ -93,13 +93,17 @@ def test_measuring_all_series_gives_every_figure_from_one_commit(tree, monkeypat
     assert jobs.count("4.25 (4.25)") == 2 * jobs.count("\n| `")
 
 
-@pytest.mark.parametrize("series", sorted(path.stem for path in ROOT.glob("bench/results/*")))
+@pytest.mark.parametrize("series", measure.SERIES)
 def test_the_results_have_as_many_runs_of_every_case_as_the_documents_say(series):
-    lines = (ROOT / f"bench/results/{series}.txt").read_text()
+    results, page = ROOT / f"bench/results/{series}.txt", (ROOT / DOCUMENTS[1]).read_text()
+    if f"<!-- {series}-commit -->not yet measured" in page:
+        assert not results.exists()
+        return
+    lines = results.read_text()
     runs = Counter(re.findall(r"^([\w-]+) ", lines, re.M))
     widest = ("wide", "racks", "swarm", "crumbs")
     assert runs.keys() == measure.SERIES[series].keys()
-    if series == "writes" and "`writes` has single runs" in (ROOT / DOCUMENTS[1]).read_text():
+    if series == "writes" and "`writes` has single runs" in page:
         return
     assert runs >= Counter({case: 2 if case in widest else 3 for case in runs})
 
