@@ -16,14 +16,19 @@ import os
 import subprocess
 import tempfile
 from collections.abc import Iterator
+from pathlib import Path
 
 import plasmid
 
 MARGIN = 1000  # A region also gets the reads this near, which bcftools looks at around an indel.
 READS_IN_BATCH = 100_000
 INDEX = "mkdir index; cp {FASTA} index/ref.fa; samtools faidx index/ref.fa; bwa index index/ref.fa"
-CALL = """samtools sort -u -T "$1" | bcftools mpileup -Ou -f {INDEX}/ref.fa -t "$0" - |
+CALL = """samtools sort -u -T "$0" | bcftools mpileup -Ou -f {INDEX}/ref.fa -T "$0/span" - |
           bcftools call -mv"""
+
+
+def name_of(sample: str) -> str:
+    return os.path.basename(sample).partition(".")[0]
 
 
 class Cohort:
@@ -66,7 +71,7 @@ class Cohort:
         return ((region, b"".join(piece)) for region, piece in pieces.items())
 
     def align(self, sample: int) -> None:
-        name = os.path.basename(self.samples[sample]).partition(".")[0]
+        name = name_of(self.samples[sample])
         command = [*self.with_index, f"--snapshot=READS={self.samples[sample]}", "--", "bwa", "mem"]
         command += ["-v1", "-R", rf"@RG\tID:{sample}\tSM:{name}", "{INDEX}/ref.fa", "{READS}"]
         header: list[bytes] = []
@@ -89,8 +94,11 @@ class Cohort:
             sam.writelines(dict.fromkeys(itertools.chain.from_iterable(headers)))
             sam.writelines(view for _, view in self.store.read_shuffle(self.shuffle, region))
             sam.seek(0)
-            span = f"{contig.decode()}:{start + 1}-{start + self.width}"
-            command = [*self.with_index, "--", "bash", "-o", "pipefail", "-c", CALL, span, work]
+            # In an argument, bcftools would end a name such as HLA-A*01:01 at its colon.
+            Path(work, "span").write_bytes(
+                b"%b\t%d\t%d\n" % (contig, start + 1, start + self.width)
+            )
+            command = [*self.with_index, "--", "bash", "-o", "pipefail", "-c", CALL, work]
             calls = subprocess.run(command, stdin=sam, stdout=subprocess.PIPE, check=True).stdout
         self.store.put(calls, job=self.job, key=f"calls/{region}")
 
@@ -111,6 +119,8 @@ def main() -> None:
     parser.add_argument("--width", type=int, default=1_000_000, help="of a region, in bases")
     parser.add_argument("--until", choices=["aligned"])
     args = parser.parse_args()
+    if len(set(map(name_of, args.samples))) < len(args.samples):
+        parser.error("the samples' file names must differ before their first dot")
     rank, ranks = int(os.getenv("SLURM_PROCID", "0")), int(os.getenv("SLURM_NTASKS", "1"))
 
     cohort = Cohort(args.job, args.reference, args.samples, args.width)

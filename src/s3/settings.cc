@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <boost/algorithm/string/case_conv.hpp>
 #include <boost/algorithm/string/trim.hpp>
 #include <charconv>
 #include <cstdlib>
@@ -32,31 +33,35 @@ bool has_only(std::string_view text, std::string_view beside_letters_and_digits)
   });
 }
 
-// The lines that are indented under a key without a value are one service's own, and are skipped.
-// No parser of INI files in Debian knows that rule. False if the file has no such section.
+// The lines that are indented under a key without a value are one service's own, as in
+// `s3.endpoint_url`. No parser of INI files in Debian knows that rule. False if the file has no
+// such section.
 bool read_section(const std::string& path, const std::string& heading, Profile& profile) {
   std::ifstream file(path);
   bool is_found = false;
   bool is_inside = false;
-  bool is_nested = false;
+  std::string service;
   for (std::string raw; std::getline(file, raw);) {
-    const std::string line = boost::trim_copy(raw);
-    const std::size_t equals = line.find('=');
-    is_nested = is_nested && (line.empty() || raw.front() != line.front());
+    std::string line = boost::trim_copy(raw);
+    if (line.empty() || line.starts_with('#') || line.starts_with(';')) continue;
+    if (raw.front() == line.front()) service.clear();
+    const std::size_t equals = line.find_first_of("=:");
     if (line.starts_with('[')) {
+      std::erase(line, '"');
       is_inside = boost::trim_copy(line.substr(1, line.find(']') - 1)) == heading;
       is_found |= is_inside;
-    } else if (is_inside && !is_nested && equals != std::string::npos) {
+    } else if (is_inside && equals != std::string::npos) {
       const std::string value = boost::trim_copy(line.substr(equals + 1));
-      profile[boost::trim_copy(line.substr(0, equals))] = value;
-      is_nested = value.empty();
+      const std::string key = boost::to_lower_copy(boost::trim_copy(line.substr(0, equals)));
+      profile[service + key] = value;
+      if (service.empty() && value.empty()) service = key + ".";
     }
   }
   return is_found;
 }
 
 Result<Profile> read_profile() {
-  const std::string asked = variable("AWS_PROFILE");
+  const std::string asked = first_of({variable("AWS_PROFILE"), variable("AWS_DEFAULT_PROFILE")});
   const std::string name = first_of({asked, "default"});
   const std::string home = variable("HOME") + "/.aws/";
   const std::string config = first_of({variable("AWS_CONFIG_FILE"), home + "config"});
@@ -65,6 +70,8 @@ Result<Profile> read_profile() {
   is_found |= read_section(config, "profile " + name, profile);
   is_found |= read_section(
       first_of({variable("AWS_SHARED_CREDENTIALS_FILE"), home + "credentials"}), name, profile);
+  if (Profile own; read_section(config, "services " + profile["services"], own))
+    profile["endpoint_url"] = first_of({own["s3.endpoint_url"], profile["endpoint_url"]});
   if (is_found || asked.empty()) return profile;
   return fail(ErrorCode::kInvalidArgument, "$AWS_PROFILE names no profile that exists: " + asked);
 }

@@ -218,7 +218,7 @@ def test_the_example_calls_the_variants_that_its_tools_call_alone(
     samples = Path("/usr/share/doc/bowtie2/examples")
     genome = gzip.decompress((samples / "reference/lambda_virus.fa.gz").read_bytes())
     bases = b"".join(genome.splitlines()[1:])
-    files = {"ref.fa": b">right\n%b\n>left\n%b\n" % (bases[30_000:], bases[:30_000])}
+    files = {"ref.fa": b">right\n%b\n>HLA-A*01:01\n%b\n" % (bases[30_000:], bases[:30_000])}
     for name in ("reads_1", "reads_2"):
         lines = gzip.decompress((samples / f"reads/{name}.fq.gz").read_bytes()).splitlines(True)
         files[f"{name}.fq.gz"] = gzip.compress(b"".join(lines[: 4 * 4000]))
@@ -265,6 +265,12 @@ def test_the_example_calls_the_variants_that_its_tools_call_alone(
 
     called = bucket.boto("print(bucket.Object('calls.vcf').get()['Body'].read())").decode()
     assert records(called) == records(expected.stdout) and len(records(called)) > 50
+
+
+def test_the_example_does_not_take_two_samples_for_one():
+    urls = [f"s3://lab/{name}" for name in ("ref.fa", "calls.vcf", "s1/r.fq", "s2/r.fq")]
+    done = run(sys.executable, ROOT / "examples/cohort.py", "cohort", *urls)
+    assert done.returncode == 2 and "must differ" in done.stderr
 
 
 def test_a_prefix_is_put_as_a_directory_and_an_object_as_a_file(bucket, here):
@@ -377,6 +383,28 @@ def test_a_signal_ends_a_stalled_transfer_and_leaves_nothing(bucket, here, way):
         transfer.terminate()
         assert transfer.wait() == -signal.SIGTERM
     assert bucket.contents() == before and datasets.ls(here) == []
+
+
+@pytest.mark.parametrize("variable", ["AWS_PROFILE", "AWS_DEFAULT_PROFILE"])
+def test_the_files_are_read_as_the_aws_command_reads_them(bucket, variable):
+    bucket.fill({"x": b"1"})
+    config = f"""[default]
+endpoint_url = http://127.0.0.1:9
+[profile "our lab"]
+endpoint_url = http://127.0.0.1:9
+Max_Attempts = 1
+services = ours
+[services ours]
+s3 =
+; It comes before the profile's own.
+  endpoint_url = {ENDPOINT}
+sts =
+  endpoint_url = http://127.0.0.1:9
+"""
+    keys = b"[our lab]\nAWS_ACCESS_KEY_ID=dummy\naws_secret_access_key: dummy-secret\n"
+    write_tree(bucket.home, {".aws/config": config.encode(), ".aws/credentials": keys})
+    unset = dict.fromkeys([*KEYS, "AWS_ENDPOINT_URL"], "")
+    bucket.put("s3://lab/x", **unset, **{variable: "our lab"})
 
 
 def test_settings_come_from_the_usual_files_and_no_error_shows_a_credential(bucket):
