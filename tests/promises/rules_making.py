@@ -1,7 +1,9 @@
 """The rules for puts and scatters."""
 
-from history import touching
+from history import MAYBE, touching
 from verdict import JOB_ENDED, Verdict
+
+STALL_LASTS = 10  # Seconds, whatever the timeout (docs/failures.md).
 
 
 class MakingRules(Verdict):
@@ -79,11 +81,13 @@ class MakingRules(Verdict):
     def placed(self, call, thing):
         """Only a job's scatter passes a node over, and only one that is in trouble or drains."""
         h, since = self.h, call.start - 2 * self.T
+        chokes = h.spans("choke", MAYBE, call.host) + h.spans("choke", MAYBE, thing.named)
         holds = thing.home == thing.named or (
             thing.job
             and (
                 touching(h.trouble(call.host, thing.named), since, call.end)
                 or touching(h.hindrances(thing.named), since, call.end)
+                or touching(chokes, call.start - STALL_LASTS, call.end)
                 or h.draining(thing.named, since, call.end)
                 or h.removals(thing.named, since, call.end)
             )

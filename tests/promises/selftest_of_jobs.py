@@ -145,6 +145,12 @@ def passed_over(s, bad):
     s.put["homes"] = [2]
 
 
+def passed_over_after_a_stall(s, bad):
+    job(s)
+    s.event("choke", 1, 2, host=1)
+    s.put.update(homes=[2], start=12.1 if bad else 11.9, end=12.2)
+
+
 def rack_of_two(s, bad):
     s.settings.update(racks=3, one_rack=bad)
     job(s, copies=2)
@@ -186,6 +192,7 @@ JOB_CASES = [
     ("copies_made", second_copy_on_a_dead_node),
     ("unreachable_cause", scatter_to_a_frozen_node),
     ("home_named", passed_over),
+    ("home_named", passed_over_after_a_stall),
     ("lost_cause", rack_of_two),
     ("owner_died_cause", outlives_its_node),
     ("lost_cause", node_stops_during_the_get),
