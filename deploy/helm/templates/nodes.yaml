@@ -37,7 +37,9 @@ spec:
         - name: node
           {{- include "image" . | nindent 10 }}
           {{- include "unprivileged" . | nindent 10 }}
-          env: [{name: ADDRESS, valueFrom: {fieldRef: {fieldPath: status.hostIP}}}]
+          env:
+            - {name: ADDRESS, valueFrom: {fieldRef: {fieldPath: status.hostIP}}}
+            - {name: PLASMID_SOCKET, value: /dev/shm/plasmid/node.sock}  # Also for `kubectl exec`.
           args:
             - plasmid
             - node
@@ -45,7 +47,7 @@ spec:
             - --http=[$(ADDRESS)]:{{ $node.httpPort }}
             - --join={{ .Release.Name }}-catalog.{{ .Release.Namespace }}.svc:7100
             - --secret-file=/mnt/secret/secret
-            - --socket=/dev/shm/plasmid/node.sock
+            - --socket=$(PLASMID_SOCKET)
             - --group={{ $user }}
             - --store={{ $node.store }}
             {{- if $node.spill }}

@@ -142,3 +142,7 @@ def test_workers_share_files_and_keys_through_an_eviction_and_restarts(release):
         seen = release.work(host, f"plasmid run --snapshot R={name} -- grep -r TTA {{R}}")
         assert re.fullmatch(r"/dev/shm/plasmid-datasets-\S+/genome:GATTACA\n", seen)
         assert "k" in release.work(host, "plasmid ls plasmid://c7").split()
+
+    pod = release.specs["DaemonSet"]  # As by `kubectl exec`.
+    release.finish(pod, pod["containers"][0] | {"args": ["plasmid", "stop", "--all"]}, 1)
+    assert nodes[1].wait() == 0
