@@ -5,6 +5,7 @@
 // Each writes the refs that it has made to a shuffle, the *tally*, and the last takes that step.
 #include <fmt/core.h>
 
+#include <algorithm>
 #include <queue>
 
 #include "client/archive/format.h"
@@ -57,7 +58,7 @@ class Loader {
   Address least_loaded(std::uint64_t size);
   Result<bool> report(const Shuffle& tally);
   Result<> read_tally(const Shuffle& tally);
-  Result<> free_strays();
+  Result<> check_keys();
   Result<> name_producers(std::size_t shuffle);
   Result<> finish();
   tl::unexpected<Error> damaged(std::string_view name, std::string_view how) const {
@@ -191,7 +192,7 @@ Result<> Loader::load_part() {
   }
   if (!is_last || !*is_last) return {};
   return read_tally(*tally)
-      .and_then([&] { return free_strays(); })
+      .and_then([&] { return check_keys(); })
       .and_then([&] { return finish(); })
       .and_then([&] { return client_.free_shuffle(*tally, deadline_.left()); });
 }
@@ -221,18 +222,34 @@ Result<> Loader::read_tally(const Shuffle& tally) {
   }
 }
 
-// A part that has failed may have left objects without their keys. Once the job has its own label,
-// such objects are its users'.
-Result<> Loader::free_strays() {
+// A part that has failed may have left objects without their keys, and what a part has loaded may
+// since have been lost or freed. Once the job has its own label, both are its users' doing.
+Result<> Loader::check_keys() {
+  const auto incomplete = [&] {
+    return fail(
+        ErrorCode::kObjectLost,
+        fmt::format("some of what the parts have loaded is lost or freed: run `plasmid jobs "
+                    "--end {}`, and then every part again",
+                    id_text(job_.id)));
+  };
   Result<std::vector<Ref>> refs = client_.refs(job_, deadline_.left());
+  if (!refs && refs.error().code == ErrorCode::kObjectLost) return incomplete();
   const auto keys = refs.and_then([&](auto&&) { return client_.keys(job_, {}, deadline_.left()); });
   const auto now =
       keys.and_then([&](auto&&) { return client_.find_job(id_text(job_.id), deadline_.left()); });
   if (!now) return fail(now.error());
+  if (now->label != job_.label) return {};
+  for (const SavedPack& pack : saved_.packs) {
+    for (const SavedObject& object : pack.objects) {
+      if (object.group == SavedObject::kUnused) continue;
+      const auto found = std::ranges::lower_bound(*keys, object.key, {}, &Keyed::key);
+      if (found == keys->end() || found->key != object.key) return incomplete();
+    }
+  }
   Set<ObjectId> named;
   for (const Keyed& each : *keys) named.insert(each.ref.id);
   std::erase_if(*refs, [&](const Ref& ref) { return named.contains(ref.id); });
-  return now->label == job_.label ? client_.free(*refs, deadline_.left()) : Result<>();
+  return client_.free(*refs, deadline_.left());
 }
 
 Result<> Loader::name_producers(std::size_t shuffle) {

@@ -19,6 +19,7 @@ namespace {
 
 constexpr std::uint64_t kLargestPack = 128 * kMiB;  // Unless it has only one object.
 constexpr std::size_t kMostInPack = 32'768;
+constexpr int kMostRounds = 32;
 constexpr std::string_view kSpare = "manifest.spare";  // After a save's prefix.
 
 struct ToSave {
@@ -49,6 +50,7 @@ class Saver {
   Result<bool> write_part(const Job& job);
   Result<> use_records(std::span<const std::string> names, const std::string& prefix);
   Result<> write_share(SavePart part);
+  Result<> write_rest(const Job& job);
   Objects take_pack(Objects& rest) const;
   Result<PendingGet> start_get(Objects objects);
   Result<> publish(std::string_view name, const SavedJob& contents);
@@ -76,7 +78,7 @@ Result<bool> Saver::save(const Job& job) {
       .and_then([&] { return part_.count > 1 ? write_part(job) : true; })
       .and_then([&](bool is_last) -> Result<bool> {
         if (!is_last) return false;
-        return write_share({}).and_then([&] { return commit(job); }).map([] { return true; });
+        return write_rest(job).and_then([&] { return commit(job); }).map([] { return true; });
       });
 }
 
@@ -213,6 +215,14 @@ Result<PendingGet> Saver::start_get(Objects objects) {
   return client_.start_get(refs);
 }
 
+Set<std::string_view> ids_in(std::span<const SavedPack> packs) {
+  Set<std::string_view> ids;
+  for (const SavedPack& pack : packs) {
+    for (const SavedObject& object : pack.objects) ids.insert(object.key);
+  }
+  return ids;
+}
+
 // Shares go by the objects' homes, so with a part on each node, in order, most bytes are local.
 std::vector<const ToSave*> share_of(std::span<const ToSave> objects, SavePart part,
                                     std::span<const SavedPack> written) {
@@ -223,10 +233,7 @@ std::vector<const ToSave*> share_of(std::span<const ToSave> objects, SavePart pa
     dealer.expect(object.ref.size);
   }
   std::ranges::sort(all, {}, [](auto* it) { return std::tie(it->ref.home, it->ref.id); });
-  Set<std::string_view> done;
-  for (const SavedPack& pack : written) {
-    for (const SavedObject& object : pack.objects) done.insert(object.key);
-  }
+  const Set<std::string_view> done = ids_in(written);
   std::vector<const ToSave*> share;
   for (const ToSave* object : all) {
     if (dealer.deals_here(object->ref.size) && !done.contains(object->ref.id.to_string()))
@@ -264,6 +271,32 @@ Result<> Saver::write_share(SavePart part) {
   return {};
 }
 
+// An object that has been freed since the listing is left out, but its key may name another by now.
+Result<> Saver::write_rest(const Job& job) {
+  for (int round = 0; round < kMostRounds; ++round) {
+    if (Result<> written = write_share({}); !written) return written;
+    const Set<std::string_view> done = ids_in(packs_);
+    std::vector<ToSave*> freed;
+    for (ToSave& object : objects_) {
+      if (!done.contains(object.ref.id.to_string())) freed.push_back(&object);
+    }
+    if (freed.empty()) return {};
+    const Result<std::vector<Keyed>> keys = client_.keys(job, {}, deadline_.left());
+    if (!keys) return fail(keys.error());
+    bool is_overwritten = false;
+    for (ToSave* object : freed) {
+      const auto now = std::ranges::lower_bound(*keys, object->saved.key, {}, &Keyed::key);
+      if (now == keys->end() || now->key != object->saved.key) continue;
+      *object = {now->ref, {now->ref.size, now->ref.checksum, now->key, now->tag}};
+      is_overwritten = true;
+    }
+    if (!is_overwritten) return {};
+  }
+  return fail(
+      ErrorCode::kObjectFreed,
+      "keys are overwritten faster than they can be saved: pause their writers, and save again");
+}
+
 // A write that has failed may have taken effect, so the packs stay once this begins.
 Result<> Saver::publish(std::string_view name, const SavedJob& contents) {
   unpublished_.clear();
@@ -274,7 +307,8 @@ Result<> Saver::publish(std::string_view name, const SavedJob& contents) {
 // A pack may have objects that have been freed since, or that another pack has too.
 void Saver::assemble() {
   Map<std::string, ToSave*> wanted;
-  for (ToSave& object : objects_) wanted.emplace(object.ref.id.to_string(), &object);
+  // An object that was listed without a key may have taken a later entry's.
+  for (ToSave& object : objects_) wanted.insert_or_assign(object.ref.id.to_string(), &object);
   std::vector<std::uint64_t> counts(saved_.shuffles.size() + 1);
   for (SavedPack& pack : packs_) {
     const auto first = std::ranges::find_if(

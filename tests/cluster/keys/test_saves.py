@@ -1,7 +1,9 @@
 """Saving a job to a directory, and loading it. tests/cluster/datasets/test_s3.py has buckets."""
 
 import asyncio
+import itertools
 import shutil
+import threading
 import time
 from functools import partial
 from pathlib import Path
@@ -10,6 +12,7 @@ import pytest
 
 import plasmid
 from faults import TIMEOUT
+from plasmid.filesystem import PlasmidFileSystem
 from support import (
     KIB,
     MIB,
@@ -90,6 +93,34 @@ def test_a_save_replaces_the_last_one_and_nothing_else(here, job, scratch):
     assert sum(map(len, contents_of(scratch).values())) < KIB
     assert (scratch / "notes").read_text() == "mine"
     assert contents(here, here.load(scratch)).keys() == {"s7/chr1", "empty"}
+
+
+@pytest.mark.parametrize("parts", [1, 2])
+def test_a_key_that_is_overwritten_during_a_save_is_in_it(cluster, here, scratch, parts):
+    files = PlasmidFileSystem(cluster.nodes[1].socket, overwrite=True)
+    job, keys = here.job("zarr", copies=1), [f"chunk{number}" for number in range(200)]
+    here.put_many([key.encode().ljust(64 * KIB) for key in keys], job=job, keys=keys)
+    saved = threading.Event()
+
+    def overwrite() -> None:
+        for turn, key in enumerate(itertools.cycle(keys)):
+            if saved.is_set():
+                return
+            files.pipe_file(f"{job.id}/{key}", f"{key} {turn}".encode().ljust(64 * KIB))
+
+    def save() -> None:
+        try:
+            for night, number in itertools.product(range(5), range(parts)):
+                here.save(job, scratch / str(night), part=(number, parts))
+        finally:
+            saved.set()
+
+    in_parallel(overwrite, save)
+    here.end_job(job)
+    for night in range(5):
+        found = contents(here, loaded := here.load(scratch / str(night)))
+        assert [key for key in keys if not found.get(key, b"").startswith(f"{key} ".encode())] == []
+        here.end_job(loaded)
 
 
 def test_a_save_that_fails_leaves_the_last_one(start_cluster, scratch):
@@ -245,6 +276,26 @@ def test_a_part_of_a_load_that_has_failed_is_run_again(here, there, job, scratch
     loaded = here.load(scratch, part=(failed[0], 2))
     assert [it.label for it in here.jobs()] == ["cohort"] and contents(here, loaded) == DATA
     assert len(here.refs(loaded)) == len(DATA)
+
+
+def test_a_load_never_ends_without_what_an_earlier_part_has_loaded(start_cluster, scratch):
+    cluster = start_cluster(2, timeout=TIMEOUT)
+    store = cluster.connect(0)
+    data = {f"s{number}": pattern(number, 64 * KIB) for number in range(100)}
+    with store.job("cohort", copies=1) as job:
+        store.put_many(data.values(), job=job, keys=data)
+        for number in range(2):
+            store.save(job, scratch, part=(number, 2))
+    loading = store.load(scratch, part=(0, 2))
+    doomed = [ref for ref in store.refs(loading) if ref.home == cluster.names[1]]
+    cluster.nodes[1].restart()
+    store.free(doomed)  # As `plasmid jobs --accept-loss` does.
+    with pytest.raises(plasmid.ObjectLost, match=f"--end {loading.id}"):
+        store.load(scratch, part=(1, 2))
+    assert [it.label for it in store.jobs()] == [loading.label]
+    store.end_job(loading)
+    store.load(scratch, part=(0, 2))
+    assert contents(store, store.load(scratch, part=(1, 2))) == data
 
 
 @pytest.mark.parametrize("part", [(2, 2), (0, 0), (-1, 2), (0, 10_001), (0, 2**32 + 2)])
