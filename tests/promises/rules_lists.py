@@ -85,8 +85,17 @@ class ListRules(Verdict):
             return True
         stops = [life for host in h.hosts for life in h.stops(host, since - self.T, call.end)]
         failed = Counter(self.storm_at(life.t[2]) for life in stops if self.may_cost(life))
+        failed.update(self.storm_at(life.t[2]) for life in stops if self.lost_a_witness(life, call))
         failed[self.storm_at(call.end)] += max(map(len, self.suspects(call)))
         return max(failed.values()) >= copies
+
+    def lost_a_witness(self, life, call) -> bool:
+        """Was a living node removed by force while this dead one's shares were being closed?"""
+        until = min(life.t[3] + 2 * self.T, call.end)
+        return self.may_cost(life) and any(
+            removal.living and removal.host != life.host and life.t[2] <= removal.t[0] <= until
+            for removal in self.h.events["removal"]
+        )
 
     def suspects(self, call) -> list:
         """For each node, the living ones that it may still have as down."""

@@ -151,6 +151,14 @@ def passed_over_after_a_stall(s, bad):
     s.put.update(homes=[2], start=12.1 if bad else 11.9, end=12.2)
 
 
+def witness_removed(s, bad):
+    job(s, copies=2)
+    die(s, 0, 20, 40)
+    when = 24.1 if bad else 21
+    s.event("removal", when, when, host=3, ok=True, living=True)
+    refs(s, 77, when=25, error="ObjectLost", lost=1)
+
+
 def rack_of_two(s, bad):
     s.settings.update(racks=3, one_rack=bad)
     job(s, copies=2)
@@ -191,6 +199,7 @@ JOB_CASES = [
     ("copies_made", suspect_left_out),
     ("copies_made", second_copy_on_a_dead_node),
     ("unreachable_cause", scatter_to_a_frozen_node),
+    ("list_loss_cause", witness_removed),
     ("home_named", passed_over),
     ("home_named", passed_over_after_a_stall),
     ("lost_cause", rack_of_two),
