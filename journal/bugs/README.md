@@ -61,6 +61,7 @@ with which an independent review first showed the bug. The [known issues](../../
 - [A list could call the objects of a failed put lost](jobs-failed-put-is-called-lost.md)
 - [The cohort example called no variant on a contig whose name has a colon](example-cohort-skips-contigs-with-colons.md)
 - [Some settings that the `aws` command reads were ignored](s3-settings-were-ignored.md)
+- [Equal times and decimals could go to different partitions](arrow-equal-keys-went-apart.md)
 - [A load in parts could end without some of its keys](saves-load-in-parts-ended-without-lost-keys.md)
 - [A save left out a key that was overwritten meanwhile](saves-left-out-an-overwritten-key.md)
 - [`refs` and `jobs` leave out lost objects once the node that put them has ended](jobs-lists-forget-lost-objects.md)

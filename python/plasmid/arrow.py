@@ -19,6 +19,8 @@ __all__ = ["concat", "partition", "to_piece"]
 
 _TAKEN_BYTES = 64 << 20  # At once, unless one partition has more.
 _NULL = np.uint64(0x9E3779B97F4A7C15)
+_PRIME = 2**31 - 1
+_NANOSECONDS = {"day": 86_400 * 10**9, "s": 10**9, "ms": 10**6, "us": 10**3, "ns": 1}
 _VIEWS = {pa.string_view().id: pa.large_string(), pa.binary_view().id: pa.large_binary()}
 
 
@@ -27,8 +29,8 @@ def partition(
 ) -> list[tuple[int, pa.Buffer]]:
     """A piece for each partition. Rows whose columns `by` are equal go to the same, in order.
 
-    That holds across tables, processes and releases, whatever the width or encoding of a column.
-    Integers and floats never count as equal. String views become large strings.
+    That holds across tables, processes and releases, whatever a column's width, unit or encoding.
+    Integers, floats and decimals never count as equal. String views become large strings.
     """
     names = [by] if isinstance(by, str) else list(by)
     if partitions < 1 or not names:
@@ -89,6 +91,17 @@ def _mix(numbers: np.ndarray) -> None:
     numbers ^= numbers >> np.uint64(31)
 
 
+def _residues_of(decimals: pa.Array) -> np.ndarray:
+    """Modulo a prime, where dividing by the scale is exact. So 1.5 and 1.50 have the same."""
+    count, width = decimals.offset + len(decimals), decimals.type.byte_width // 4
+    words = np.frombuffer(decimals.buffers()[1], np.uint32, count * width).reshape(count, width)
+    *lower, highest = words[decimals.offset :].T
+    residues = highest.astype(np.int32).astype(np.int64) % _PRIME
+    for word in reversed(lower):
+        residues = ((residues << 32) + word) % _PRIME
+    return (residues * pow(10, -decimals.type.scale, _PRIME) % _PRIME).astype(np.uint64)
+
+
 def _numbers_of(values: pa.Array, name: str) -> np.ndarray:
     """64 bits for each value, which equal values share."""
     kind, types = values.type, pa.types
@@ -102,11 +115,14 @@ def _numbers_of(values: pa.Array, name: str) -> np.ndarray:
     elif types.is_integer(kind) or types.is_boolean(kind):
         numbers = values.cast(pa.uint64(), safe=False).fill_null(0).to_numpy()
     elif types.is_temporal(kind) and kind.bit_width <= 64:
-        return _numbers_of(values.view(pa.type_for_alias(f"int{kind.bit_width}")), name)
+        unit = {pa.date32(): "day", pa.date64(): "ms"}.get(kind) or kind.unit
+        ticks = _numbers_of(values.view(pa.type_for_alias(f"int{kind.bit_width}")), name)
+        numbers = ticks * np.uint64(_NANOSECONDS[unit])
+    elif types.is_decimal(kind):
+        numbers = _residues_of(values)
     else:
         try:
-            text = values.cast(pa.large_string()) if types.is_decimal(kind) else values
-            text = text.cast(pa.large_binary())
+            text = values.cast(pa.large_binary())
         except pa.ArrowNotImplementedError:
             raise InvalidArgument(f"cannot partition by {name!r}, whose type is {kind}") from None
         _, ends, data = text.buffers()

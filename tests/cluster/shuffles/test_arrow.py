@@ -10,6 +10,8 @@ import pytest
 import plasmid
 import plasmid.arrow
 
+DAYS = [None, *(datetime.datetime(year, 1, 1) for year in range(1965, 1975))]
+
 
 def partitions_of(values: pa.Array | pa.ChunkedArray, count: int = 64) -> list[int]:
     table = pa.table({"key": values, "row": np.arange(len(values))})
@@ -48,6 +50,14 @@ def test_equal_keys_meet_and_every_row_arrives_once_in_order(here, there):
         ([0.5, None, float("nan"), 0.0], [pa.float32(), pa.float64()]),
         ([datetime.date(2020, 1, 2), None, datetime.date(1, 1, 1)], [pa.date32()]),
         ([decimal.Decimal("1.50"), None, decimal.Decimal("7.25")], [pa.decimal128(5, 2)]),
+        (
+            [None, *(decimal.Decimal(number) / 2 for number in range(-9, 9))],
+            [pa.decimal128(5, 1), pa.decimal128(38, 30), pa.decimal256(70, 60)],
+        ),
+        (DAYS, [pa.timestamp(unit) for unit in ("s", "ms", "us", "ns")]),
+        ([day and day.date() for day in DAYS], [pa.date32(), pa.date64()]),
+        ([datetime.time(hour) for hour in range(9)], [pa.time32("s"), pa.time64("ns")]),
+        ([datetime.timedelta(day) for day in range(9)], [pa.duration("s"), pa.duration("us")]),
     ],
 )
 def test_a_key_goes_to_one_partition_however_it_is_stored(values, kinds):
