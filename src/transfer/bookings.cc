@@ -171,10 +171,9 @@ std::uint64_t Bookings::overdraft(std::uint64_t bytes) const {
 void Bookings::answer(Booking& booking, BookingAnswer answer) {
   booking.told_room = booking.room;
   booking.told_at = context_.now;
-  const bool is_crowded = booking.room < booking.share() + admission_.readers_share();
   peers_.send(booking.peer,
-              wire::Booked{booking.asked.call, booking.asked.round, answer, is_crowded ? 1U : 0U,
-                           booking.room},
+              wire::Booked{booking.asked.call, booking.asked.round, answer, 0, booking.room,
+                           admission_.readers_share()},
               {});
 }
 

@@ -62,8 +62,9 @@ struct Booked {
   CallNumber call;
   std::uint32_t round;
   Answer answer;
-  std::uint32_t is_crowded = 0;  // The grant leaves readers under a quarter of the store.
-  std::uint64_t room = 0;        // The most primaries that this call could have here now.
+  std::uint32_t unused = 0;
+  std::uint64_t room = 0;           // The most primaries that this call could have here now.
+  std::uint64_t readers_share = 0;  // A call that leaves less of that room crowds the node.
 };
 
 using BookingKinds = Kinds<Book, Booked>;

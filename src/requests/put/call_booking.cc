@@ -13,27 +13,43 @@ constexpr Duration kLongestWaitForAnswer = std::chrono::milliseconds(250);
 constexpr Duration kLeastWaitForAnswer = std::chrono::milliseconds(10);
 constexpr std::size_t kMostFurtherNodes = 64;
 constexpr std::uint64_t kSlices = 128;
+// Each plan costs a round trip, and the view may show room that has long been taken.
+constexpr std::size_t kMostPlansForReaders = 2 * Ring::kPartners;
 
 struct CopyTaker {
   std::int64_t left() const { return room - bytes; }
 
   Address node;
   std::int64_t room = 0;
+  std::int64_t to_spare = 0;  // The part of that which its readers do not need.
   std::int64_t bytes = 0;
 };
 
+// The emptiest partner, unless that would crowd its readers. Then the emptiest of the next few in
+// line, and so on. Where all are crowded, copies stay with the partners for as long as they fit.
+CopyTaker** choose_taker(std::span<CopyTaker*> line, std::int64_t bytes) {
+  const auto first_few = [](auto all) { return all.first(std::min(all.size(), Ring::kPartners)); };
+  for (auto rest = line; !rest.empty(); rest = rest.subspan(first_few(rest).size())) {
+    CopyTaker** best = nullptr;
+    for (CopyTaker*& taker : first_few(rest)) {
+      const bool has_room = taker->bytes + bytes <= taker->to_spare;
+      if (has_room && (best == nullptr || taker->left() > (*best)->left())) best = &taker;
+    }
+    if (best != nullptr) return best;
+  }
+  CopyTaker** best = &*std::ranges::max_element(first_few(line), {}, &CopyTaker::left);
+  return (*best)->left() >= bytes ? best : &*std::ranges::max_element(line, {}, &CopyTaker::left);
+}
+
 struct CopySource {
-  // Nodes further down the line get a slice only if it fits on no partner. False if it fits
-  // nowhere.
+  // False if it fits nowhere.
   bool place_slice(std::uint64_t copies) {
     const auto bytes = static_cast<std::int64_t>(std::min(left, slice));
     left -= bytes;
     bool fits = true;
     for (std::span others(line); bytes > 0 && --copies > 0 && !others.empty();
          others = others.subspan(1)) {
-      const auto partners = others.first(std::min(others.size(), Ring::kPartners));
-      CopyTaker** best = &*std::ranges::max_element(partners, {}, &CopyTaker::left);
-      if ((*best)->left() < bytes) best = &*std::ranges::max_element(others, {}, &CopyTaker::left);
+      CopyTaker** best = choose_taker(others, bytes);
       fits = fits && (*best)->left() >= bytes;
       (*best)->bytes += bytes;
       given[(*best)->node] += bytes;
@@ -136,6 +152,15 @@ void CallBooking::send_to_all(wire::Book::Step step) {
   }
 }
 
+// A call's first plan asks the partners, whatever the view says of them.
+std::uint64_t CallBooking::room_to_spare(const Address& node, const Part& part) const {
+  if (part.room) return *part.room - std::min(*part.room, part.readers_share);
+  if (plans_ == 0) return all_.store_.capacity();
+  const membership::Member* member = all_.transfer_.roster().view().find(node);
+  if (member == nullptr || plans_ >= kMostPlansForReaders) return 0;
+  return member->room() / 2;
+}
+
 // The homes take turns to give a slice of their share to the partners that have the most room left.
 CallBooking::Plan CallBooking::plan_copies() const {
   Plan plan;
@@ -154,11 +179,15 @@ CallBooking::Plan CallBooking::plan_copies() const {
       static const Part kUnknown;
       const Part& there = known != parts_.end() ? known->second : kUnknown;
       if (!there.takes_copies) continue;
-      CopyTaker& taker = takers[peers.id_of(node)];
-      taker.node = node;
-      taker.room =
-          static_cast<std::int64_t>(there.room.value_or(all_.store_.capacity()) - there.bytes);
-      sources.back().line.push_back(&taker);
+      const auto [taker, is_new] = takers.try_emplace(peers.id_of(node));
+      if (is_new) {
+        const auto for_copies = [&](std::uint64_t room) {
+          return static_cast<std::int64_t>(room - there.bytes);
+        };
+        taker->second = {node, for_copies(there.room.value_or(all_.store_.capacity())),
+                         for_copies(room_to_spare(node, there))};
+      }
+      sources.back().line.push_back(&taker->second);
     }
   }
   for (std::uint64_t turn = 0; turn < kSlices; ++turn) {
@@ -173,6 +202,7 @@ CallBooking::Plan CallBooking::plan_copies() const {
 
 void CallBooking::adopt(Plan plan) {
   plan_ = std::move(plan);
+  ++plans_;
   Map<PeerId, std::uint64_t> planned;
   for (const auto& leg : plan_.legs) planned[all_.transfer_.peers().id_of(leg.to)] += leg.bytes;
   for (const PeerId peer : planned | std::views::keys) parts_.try_emplace(peer);
@@ -210,8 +240,10 @@ void CallBooking::on_answer(PeerId peer, const wire::In<wire::Booked>& booked) {
     part.state = booked.answer == kGranted ? Part::State::kGranted : Part::State::kWaiting;
     if (booked.answer == kGranted) part.watch.reset();
     has_news_ = true;
-    part.is_crowded = booked.is_crowded != 0;
-    is_crowded_ = is_crowded_ || (is_first && part.copy_bytes > 0 && part.is_crowded);
+    part.readers_share = std::min(booked.readers_share, Copy::kSizeMask);
+    const bool is_news = is_first || (!part.is_crowded && plans_ < kMostPlansForReaders);
+    part.is_crowded = *part.room < part.bytes + part.copy_bytes + part.readers_share;
+    is_crowded_ = is_crowded_ || (is_news && part.copy_bytes > 0 && part.is_crowded);
   } else if (booked.answer == kRevoked) {
     ask(peer, part);
   } else if (booked.answer == kNeverFits && part.copy_bytes > 0) {

@@ -56,6 +56,7 @@ class CallBooking {
     Time answer_due{};
     std::optional<Lateness::Watch> watch{};  // While the call waits for it.
     std::optional<std::uint64_t> room{};     // Once the node has answered.
+    std::uint64_t readers_share = 0;
     bool takes_copies = true;
     bool is_crowded = false;
   };
@@ -65,6 +66,7 @@ class CallBooking {
     bool fits = true;
   };
 
+  std::uint64_t room_to_spare(const Address& node, const Part& part) const;
   Plan plan_copies() const;
   void adopt(Plan plan);
   void tell_of_long_wait();
@@ -84,6 +86,7 @@ class CallBooking {
   std::optional<Time> hurries_since_;  // Until most nodes have answered a first attempt.
   std::map<PeerId, Part> parts_;
   Plan plan_;
+  std::size_t plans_ = 0;  // That it has adopted.
   OwnerId planned_for_{};
   std::vector<std::pair<PeerId, wire::CopyPlan>> told_of_plan_;
   bool has_news_ = false;    // Of the nodes' room, since the last plan.

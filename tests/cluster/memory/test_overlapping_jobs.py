@@ -95,6 +95,19 @@ def test_further_copies_go_where_their_room_was_booked(start_cluster, in_job):
     assert max(held) < 0.96 * STORE
 
 
+def test_a_hot_homes_copies_leave_its_partners_room_to_read(start_cluster):
+    cluster = start_cluster(20, store=STORE, timeout=20, full_timeout="10m")
+    large = cluster.nodes[-1]
+    large.command[large.command.index(f"--store={STORE}")] = f"--store={10 * STORE}"
+    large.restart()
+    store = cluster.connect(19)
+    count = 7 * STORE // SIZE
+    job = store.job("hot", copies=2)
+    store.scatter([bytes(SIZE)] * count, [large.name] * count, job=job, timeout=PATIENCE_SECONDS)
+    held = [cluster.connect(node).stats()["store_primary_bytes"] for node in range(19)]
+    assert max(held) < 0.8 * STORE
+
+
 def test_a_call_that_waits_for_one_node_saves_nothing_on_the_others(start_cluster, background):
     cluster = start_cluster(NODES, store=STORE, timeout=20, full_timeout="10m")
     full, buffers = cluster.connect(1), arguments(0.3)
