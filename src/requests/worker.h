@@ -22,6 +22,7 @@
 #include "requests/put/open_puts.h"
 #include "requests/request.h"
 #include "store/store.h"
+#include "transfer/pull/hot_homes.h"
 #include "wire/worker_messages.h"
 
 namespace plasmid {
@@ -82,6 +83,7 @@ struct WorkerTools {
   CallBookings call_bookings{context, store, transfer};
   Pace pace{context.settings};
   Checks checks{context, store};
+  HotHomes hot_homes{};
   WaitMeters meters{context, transfer.roster().shares()};
   jobs::Jobs* jobs = nullptr;
   OpenPuts::Founder* founder = nullptr;

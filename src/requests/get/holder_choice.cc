@@ -24,10 +24,21 @@ void HolderChoice::add(const Ref& ref) {
 }
 
 void HolderChoice::choose() {
-  if (has_choice_ && objects_.size() > 1) cover();
+  if (has_choice_ && (spare_hot_homes() || objects_.size() > 1)) cover();
   for (const Object& object : objects_) ++holders_[object.home].end;
   for (std::uint32_t first = 0; Holder & holder : holders_)
     first += std::exchange(holder.end, first);
+}
+
+// False if there are none.
+bool HolderChoice::spare_hot_homes() {
+  if (!are_scattered()) return false;
+  const std::size_t members = transfer_.roster().ring().members().size();
+  for (Holder& holder : holders_) {
+    holder.is_spared = holder.bytes_at_home > 0 &&
+                       hot_homes_.note_read(holder.peer, holder.bytes_at_home, members);
+  }
+  return std::ranges::any_of(holders_, &Holder::is_spared);
 }
 
 void HolderChoice::assign(Object& object, std::uint32_t holder) {
@@ -41,10 +52,9 @@ void HolderChoice::assign(Object& object, std::uint32_t holder) {
 // The second takes the holder that has more left. An exchange that another gather has open breaks a
 // tie.
 void HolderChoice::cover() {
-  const bool are_scattered = 2 * scattered_ > objects_.size();
   for (Holder& holder : holders_) {
     holder.is_well = transfer_.fetcher().is_well(holder.peer);
-    holder.is_spared = are_scattered && transfer_.peers().is_scattering(holder.peer);
+    holder.is_spared |= are_scattered() && transfer_.peers().is_scattering(holder.peer);
   }
   for (Object& object : objects_) {
     const Holder& home = holders_[object.home];

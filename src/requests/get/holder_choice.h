@@ -5,11 +5,12 @@
 // journal/thin-exchanges.md.
 //
 // A node that is scattering is asked for no scattered object that another has: the job waits for
-// it.
+// it. Nor is a hot home.
 #pragma once
 
 #include <boost/container/small_vector.hpp>
 
+#include "transfer/pull/hot_homes.h"
 #include "transfer/transfer.h"
 
 namespace plasmid {
@@ -26,7 +27,8 @@ class HolderChoice {
     bool is_spared = false;
   };
 
-  HolderChoice(Transfer& transfer, std::size_t objects) : transfer_(transfer) {
+  HolderChoice(Transfer& transfer, HotHomes& hot_homes, std::size_t objects)
+      : transfer_(transfer), hot_homes_(hot_homes) {
     objects_.reserve(objects);
   }
 
@@ -45,10 +47,13 @@ class HolderChoice {
   };
 
   std::uint32_t number_of(PeerId peer);
+  bool are_scattered() const { return 2 * scattered_ > objects_.size(); }
+  bool spare_hot_homes();
   void cover();
   void assign(Object& object, std::uint32_t holder);
 
   Transfer& transfer_;
+  HotHomes& hot_homes_;
   boost::container::small_vector<Holder, 16> holders_;
   boost::container::small_vector<Object, 16> objects_;
   Map<PeerId, std::uint32_t> numbers_;

@@ -105,7 +105,7 @@ void Slice::send_for(std::span<const std::uint32_t> indexes) {
     for (const std::uint32_t index : indexes) begin_read(index);
     return;
   }
-  HolderChoice choice(tools_.transfer, indexes.size());
+  HolderChoice choice(tools_.transfer, tools_.hot_homes, indexes.size());
   for (const std::uint32_t index : indexes) choice.add(targets_[index].ref);
   choice.choose();
   parcels_ = std::vector<SliceParcel>(indexes.size());

@@ -391,6 +391,14 @@ TEST_F(ChoosingHolders, ANodeThatIsScatteringIsSpared) {
   EXPECT_THAT(grants(), ElementsAre(0, 1, 1, 1));
 }
 
+TEST_F(ChoosingHolders, AHomeWithManyTimesItsShareIsSpared) {
+  std::vector<Address> members;
+  for (int number = 0; number < 16; ++number) members.push_back(node(number));
+  core_.set_roster(members);
+  get({{2, 1}, {2, 3}, {2, 1}, {2, 3}}, 100 * kKiB);
+  EXPECT_THAT(grants(), ElementsAre(2, 0, 2, 0));
+}
+
 TEST_F(ChoosingHolders, WithNothingToGainItAsksTheHomes) {
   get({{1, 2}, {3, 4}});
   EXPECT_THAT(grants(), ElementsAre(1, 0, 1, 0));
