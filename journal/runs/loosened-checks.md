@@ -108,4 +108,4 @@ The last frees now wait for that, and must then take effect as before. Nobody el
 
 ## A freed object, on a node that is cut off
 At 7701f716 the fault test once found no cause for an `ObjectLost`. The object was detached, and had been freed 1.7 s before. The reader's node had cached it, and was now cut off from all others. The checker still counted that copy.
-It now allows this error only for a freed, detached object on a node that reaches no other. `ObjectFreed` would be the better answer, and why the node no longer knew of the free is not traced. The guarantees' exception now names this case. Nobody else has checked the change.
+For a while it allowed this error for a freed, detached object on a node that reaches no other. The checker had been right: [the node should have known](../bugs/store-shares-shared-eight-tombstones.md). That is fixed, and the excuse is gone.

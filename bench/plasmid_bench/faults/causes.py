@@ -6,7 +6,7 @@ from typing import NamedTuple
 
 from plasmid_bench.faults.history import Call, Flip, History, Object, succeeded
 from plasmid_bench.faults.outages import Outage, Outages
-from plasmid_bench.faults.plan import CUTS, DRAINS, QUOTA_BYTES
+from plasmid_bench.faults.plan import DRAINS, QUOTA_BYTES
 
 # In timeouts: 1.5 to notice, 1 for each of two silent candidates, and the lag of `locations`.
 REPAIR_TIME = 4
@@ -116,12 +116,6 @@ class Causes:
 
     def _may_be_lost(self, call: Call, thing: Object, damaged: set[int]) -> bool:
         """Every copy that is known must be gone, and as many nodes as there had to be copies."""
-        if thing.is_detached and any(free.start <= call.end for free in thing.frees):
-            # The free has taken the caller's own copy, and nobody is left to say that it was freed.
-            others = (host for host in self._plan.hosts if host != call.host)
-            lacks_catalog = self._outages.had(call.host, CUTS, call.start, call.end)
-            if lacks_catalog and all(self._is_gone(call, host, call.start) for host in others):
-                return True
         copies = [copy for copy in self._known_copies(call, thing) if copy.host not in damaged]
         if not all(self._is_gone(call, copy.host, copy.made_after) for copy in copies):
             return False

@@ -64,3 +64,18 @@ def test_a_node_that_reads_from_dozens_of_shares_still_reports_and_obeys_frees(s
     wait_until(
         lambda: all(reader.node in writer.locations(ref) for ref in refs[1::2]), "the rest is known"
     )
+
+
+def test_a_cut_off_reader_remembers_the_frees_of_many_jobs(start_testbed):
+    testbed = start_testbed(3)
+    writer, reader = testbed.connect(0), testbed.connect(1)
+    jobs = [writer.job(f"sample {number}", copies=1) for number in range(32)]
+    refs = [writer.put(b"GATTACA", job=job) for job in jobs]
+    assert reader.get_many(refs) == [b"GATTACA"] * len(refs)
+    wait_until(lambda: all(len(each) == 2 for each in writer.locations_many(refs)), "all are known")
+    writer.free(refs)
+    wait_until(lambda: not any(map(reader.contains, refs)), "the copies have gone")
+    testbed.strike(1, "cut")
+    with pytest.raises(plasmid.Error) as raised:
+        reader.get_many(refs)
+    assert list(map(type, raised.value.results)) == [plasmid.ObjectFreed] * len(refs)
