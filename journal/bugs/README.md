@@ -401,6 +401,7 @@ These have no fix, and are in the [failure model](../../docs/guarantees.md#failu
 - [A job's freed object gave `ObjectLost` while its steward could not answer](jobs-freed-object-is-called-lost.md)
 - [A freed dataset came back, though the node that had freed it still ran](jobs-caller-forgot-its-free.md)
 - [A node that was cut off went from `ObjectFreed` back to `ObjectLost`](jobs-cut-off-reader-forgot-a-free.md)
+- [A node forgot a free as soon as another share had one](store-shares-shared-eight-tombstones.md)
 - [A drain passed over the copy that had replaced a damaged primary](drain-passed-over-a-replaced-primary.md)
 - [A free could pass over a copy whose reports never reached the steward](jobs-free-passed-over-an-unreported-copy.md)
 - [A get raised `ObjectLost` though a provisional copy was in reach](jobs-heir-hid-a-provisional-copy.md)
@@ -443,6 +444,7 @@ These have no fix, and are in the [failure model](../../docs/guarantees.md#failu
 - [`refs` left out what a member saved in a brief return](jobs-lists-missed-a-brief-return.md)
 - [A list could raise for a cut of under half a timeout](jobs-lists-waited-for-a-dropped-answer.md)
 - [`locations` raised for a brief cut, and `locations_many` waited anew for each window](jobs-locations-raised-early-and-late.md)
+- [`locations` gave an empty list just after the only holder had returned](jobs-locations-was-empty-after-a-thaw.md)
 - [A count of detached objects was short if a node was cut off before it had joined](jobs-unjoined-node-saved-unannounced.md)
 - [A healthy node served a freed object whose holder only it could reach](jobs-free-missed-a-holder-behind-a-bridge.md)
 - [`plasmid jobs --end LABEL` failed while any job could not be counted](commands-end-needs-a-whole-list.md)

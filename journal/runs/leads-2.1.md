@@ -8,7 +8,7 @@ A later fix may have removed some. The confirmed bugs are the [known issues](../
 |---|---|
 | One wave in six on 600 nodes failed four tasks. One error was a false `ObjectLost`, and the others were not kept | [Separate machines](../real-machines.md) |
 | A node evicted cached copies whose owner was paused and whose home was frozen, when a stopping node offered it a last copy | `test_a_stopping_node_costs_a_paused_worker_no_possible_last_copy` failed once at 2c9bd638 on overloaded cores, and passed eight times after. Not traced, and [not seen again in 820 runs](#the-evicted-cache) |
-| `locations` gave no holder, and no error, for a job's object just after its only holder had thawed | `test_locations_raises_only_for_the_objects_that_a_paused_node_may_have` failed once at 892eef05. Not traced. A stale heir is the first suspect |
+| `locations` gave no holder, and no error, for a job's object just after its only holder had thawed | `test_locations_raises_only_for_the_objects_that_a_paused_node_may_have` failed once at 892eef05. [Fixed](../bugs/jobs-locations-was-empty-after-a-thaw.md) |
 | Freed objects were listed nine times, and one was served | An independent tester's run with a rack's outage. [Its likely cause is gone](../bugs/jobs-free-dies-with-its-recorders.md), and a test plays that outage |
 | A namesake may replace a member's connection, and deny that member's copies | By reading. [Fixed](../bugs/node-namesake-denies-a-copy.md) |
 | Network filesystems other than NFS and FUSE may give stale pages that another process has mapped | Not so on SMB, where [another bug was found and fixed](../bugs/datasets-smb-could-not-be-read.md). All are read past the cache |

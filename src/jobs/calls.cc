@@ -215,32 +215,62 @@ void LocateCall::ask(PeerId node) {
 
 void LocateCall::on_tick() {
   const Share& share = cluster_.shares.learn(share_);
-  std::vector<wire::Whereabouts> known;
-  for (std::uint16_t index = 0; const std::uint64_t number : numbers_) {
-    if (share.is_freed(number)) known.push_back({index});
-    ++index;
-  }
-  if (known.size() == numbers_.size() || age_ >= kGiveUpAfter) {
-    for (const auto& [node, indexes] : claims_) {
-      for (const std::uint16_t index : indexes)
-        known.push_back({index, cluster_.peers.address(node)});
-    }
-    return answer(numbers_.size(), known, false);
-  }
+  const auto is_freed = [&](std::uint64_t number) { return share.is_freed(number); };
+  if (std::ranges::all_of(numbers_, is_freed) || age_ >= kGiveUpAfter)
+    return answer(numbers_.size(), {}, false);
   ask(cluster_.shares.steward_of(share.id));
-  if (age_ < kAskAfter || age_ % kBriefly != 0) return;
+  if (age_ >= kAskAfter && age_ % kBriefly == 0) ask_members();
+}
+
+void LocateCall::ask_members() {
+  has_asked_members_ = true;
   std::vector<ObjectId> objects;
   objects.reserve(numbers_.size());
-  for (const std::uint64_t number : numbers_) objects.push_back({share.id, number});
-  for (const PeerId node : cluster_.present())
-    cluster_.peers.send(node, wire::Seek{number_}, objects);
+  for (const std::uint64_t number : numbers_) objects.push_back({share_.owner, number});
+  for (const PeerId node : cluster_.present()) {
+    const bool is_heard = claims_.contains(cluster_.peers.address(node));
+    cluster_.peers.send(node, wire::Seek{number_, is_heard ? 0 : number_}, objects);
+  }
 }
 
 void LocateCall::on_answer(PeerId from, const wire::In<wire::Located>& located) {
   if (located.route.owner != OwnerId{}) return answer(located.answered, located.items, true);
-  std::vector<std::uint16_t>& indexes = claims_[from];
+  std::vector<std::uint16_t>& indexes = claims_[cluster_.peers.address(from)];
   indexes.resize(located.items.size());
   std::ranges::transform(located.items, indexes.begin(), &wire::Whereabouts::index);
+}
+
+// The steward has the last word, since a copy may have moved while the members were asked.
+void LocateCall::on_answer(PeerId from, const wire::Recorded& /*recorded*/) {
+  claims_.try_emplace(cluster_.peers.address(from));
+  const bool may_be_all = age_ < kAskAfter && claims_.size() >= cluster_.roster.everyone().size();
+  if (may_be_all) ask(cluster_.shares.steward_of(cluster_.shares.learn(share_).id));
+}
+
+std::vector<wire::Whereabouts> LocateCall::with_claims(std::span<const wire::Whereabouts> found,
+                                                       std::size_t answered) const {
+  std::vector<wire::Whereabouts> items(found.begin(), found.end());
+  std::vector<bool> is_left_out(answered, true);
+  for (const wire::Whereabouts& item : found) {
+    if (item.index < answered) is_left_out[item.index] = false;
+  }
+  for (std::size_t index = 0; index < answered; ++index) {
+    if (is_left_out[index] && cluster_.shares.is_freed({share_.owner, numbers_[index]}))
+      items.push_back({static_cast<std::uint16_t>(index)});
+  }
+  for (const auto& [holder, indexes] : claims_) {
+    for (const std::uint16_t index : indexes) {
+      if (index < answered && is_left_out[index]) items.push_back({index, holder});
+    }
+  }
+  return items;
+}
+
+std::optional<Address> LocateCall::find_unheard() const {
+  for (const auto& [address, member] : cluster_.roster.view().members()) {
+    if (!member.is_absent() && !claims_.contains(address)) return address;
+  }
+  return std::nullopt;
 }
 
 // A member without which an object that seems to lack copies may have them after all. One that is
@@ -252,7 +282,8 @@ std::optional<Address> LocateCall::find_missing(bool has_any, bool has_steward_s
       silent.emplace_back(member.is_absent(), address);
   }
   const bool is_trusted = has_steward_spoken && cluster_.is_caught_up();
-  if (is_trusted && (has_any || silent.empty())) return std::nullopt;
+  if (is_trusted && has_any) return std::nullopt;
+  if (is_trusted && silent.empty()) return find_unheard();
   const PeerId steward = cluster_.shares.steward_of(share_.owner);
   if (silent.empty() || (!is_trusted && steward != kSelf)) return cluster_.peers.address(steward);
   return std::ranges::min(silent).second;
@@ -262,10 +293,14 @@ void LocateCall::answer(std::uint64_t answered, std::span<const wire::Whereabout
                         bool is_from_steward) {
   std::vector<int> lacking(std::min<std::size_t>(answered, numbers_.size()),
                            copies_of(share_.owner));
-  for (const wire::Whereabouts& item : found) {
+  std::vector<wire::Whereabouts> items = with_claims(found, lacking.size());
+  for (const wire::Whereabouts& item : items) {
     if (item.index < lacking.size()) lacking[item.index] -= item.is_freed() ? UINT8_MAX : 1;
   }
-  std::vector<wire::Whereabouts> items(found.begin(), found.end());
+  wire::Holders holders{tag_, answered};
+  const auto give_up_on = [&](const Address& node) {
+    holders.for_the_rest = {ErrorCode::kNodeUnreachable, Cause::kUnlisted, node};
+  };
   std::map<bool, std::optional<Address>> missing_by_any;
   for (std::size_t index = 0; index < lacking.size(); ++index) {
     if (lacking[index] <= 0) continue;
@@ -275,15 +310,14 @@ void LocateCall::answer(std::uint64_t answered, std::span<const wire::Whereabout
     const std::optional<Address>& missing = missing_by_any[has_any];
     if (!missing) continue;
     // A member that is down gets only the time to show that a cut has just healed.
-    const bool may_mend = (age_ < kAskAfter && !had_gap_) || !cluster_.roster.is_absent(*missing);
-    if (may_mend && age_ < kGiveUpAfter) return;
+    const bool is_down = cluster_.roster.is_absent(*missing);
+    if (is_down && age_ < kAskAfter && !had_gap_) return;
+    if (!is_down && age_ + 1 < kGiveUpAfter) return has_asked_members_ ? void() : ask_members();
+    if (!is_down) give_up_on(*missing);
     items.push_back({static_cast<std::uint16_t>(index | wire::Whereabouts::kMissing), *missing});
   }
-  wire::Holders holders{tag_, answered};
-  if (age_ >= kGiveUpAfter) {
-    const Address& steward = cluster_.peers.address(cluster_.shares.steward_of(share_.owner));
-    holders.for_the_rest = {ErrorCode::kNodeUnreachable, Cause::kUnlisted, steward};
-  }
+  if (age_ >= kGiveUpAfter)
+    give_up_on(cluster_.peers.address(cluster_.shares.steward_of(share_.owner)));
   wire::append(outbox(), holders, items);
   mark_answered();
 }

@@ -21,7 +21,7 @@ class Call : public Request {
 
   Pending pending() const override;
   // The wrong kind of answer is ignored.
-  void on_answer(PeerId from, const wire::Recorded& recorded);
+  virtual void on_answer(PeerId from, const wire::Recorded& recorded);
   virtual void on_answer(PeerId /*from*/, const wire::In<wire::Freed>& /*freed*/) {}
   virtual void on_answer(PeerId /*from*/, const wire::In<wire::Located>& /*located*/) {}
   virtual void on_answer(PeerId /*from*/, const wire::In<wire::RefPage>& /*page*/) {}
@@ -130,7 +130,8 @@ class FreeCall final : public Call, private BatchQueue::Waiter {
   Stage stage_ = Stage::kRecording;
 };
 
-// If no steward answers, the holders speak for themselves.
+// If no steward answers, the holders speak for themselves. So they do if it names none, since it
+// may have a member down that this node has back. No list is empty until every member has answered.
 class LocateCall final : public Call {
  public:
   LocateCall(Worker& worker, wire::Tag tag, const wire::In<wire::Locate>& locate)
@@ -142,11 +143,17 @@ class LocateCall final : public Call {
   void start() override { on_tick(); }
   using Call::on_answer;
   void on_answer(PeerId from, const wire::In<wire::Located>& located) override;
+  void on_answer(PeerId from, const wire::Recorded& recorded) override;
 
  private:
   void ask(PeerId node) override;
   void review() override {}
   void on_tick() override;
+  void ask_members();
+  std::optional<Address> find_unheard() const;
+  // Adds what this node and the holders know of the objects that `found` leaves out.
+  std::vector<wire::Whereabouts> with_claims(std::span<const wire::Whereabouts> found,
+                                             std::size_t answered) const;
   std::optional<Address> find_missing(bool has_any, bool has_steward_spoken) const;
   // It waits instead if holders are lacking, and may be about to be heard.
   void answer(std::uint64_t answered, std::span<const wire::Whereabouts> found,
@@ -155,7 +162,8 @@ class LocateCall final : public Call {
   wire::Route share_;
   std::vector<std::uint64_t> numbers_;
   const bool had_gap_;
-  Map<PeerId, std::vector<std::uint16_t>> claims_;  // Indexes in `numbers_`.
+  bool has_asked_members_ = false;
+  Map<Address, std::vector<std::uint16_t>> claims_;  // Indexes in `numbers_`, of all who answered.
 };
 
 }  // namespace plasmid::jobs

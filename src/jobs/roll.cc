@@ -142,11 +142,14 @@ std::vector<PeerId> Roll::unheard(bool is_for_verdict) const {
   };
   std::ranges::copy(awaited_ | std::views::filter(was_silent) | std::views::take(kMostNamed),
                     std::back_inserter(nodes));
-  // Just after a heal, the reader may reach a member that the view still has down.
+  // Just after a heal, the reader may reach a member that the view still has down, or has had back
+  // only since the roster's last refresh.
   std::vector<std::pair<Time, PeerId>> down;
   for (const Address& node : cluster_.roster.nodes().last(cluster_.roster.closed())) {
     const membership::Member* member = cluster_.roster.view().find(node);
-    if (member == nullptr || member->state() != membership::State::kDown) continue;
+    if (member == nullptr || member->state() == membership::State::kGone) continue;
+    if (!member->is_absent() && std::ranges::binary_search(cluster_.roster.everyone(), node))
+      continue;
     down.emplace_back(member->absent_since, cluster_.peers.id_of(node));
   }
   std::ranges::sort(down, std::greater());

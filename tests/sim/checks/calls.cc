@@ -28,6 +28,7 @@ Calls::Calls(Run& run, const Outages& outages, Catalog& catalog, Primaries& prim
       durability_(durability),
       spread_(spread),
       news_(news),
+      jobs_(jobs),
       crowding_(run.scenario.nodes),
       verdicts_(run, outages, crowding_, jobs, views),
       deadlines_(run, outages, crowding_),
@@ -171,21 +172,29 @@ void Calls::on_reply(OwnerId worker, const wire::Message& message) {
       call.last_answered = run_.now();
       streams_.insert(std::move(entry));
     } else if constexpr (std::is_same_v<M, wire::Holders>) {
-      for (std::size_t index = 0; index < reply.answered; ++index) {
-        std::vector<Address> named;
-        for (const wire::Whereabouts& item : reply.items) {
-          if (item.index == index) named.push_back(item.holder);
-        }
-        const Call::Item& item = call.items.at(index);
-        const Failure freed{ErrorCode::kObjectFreed, Cause::kNone, item.object.ref.owner_node};
-        std::ranges::count(named, Address{}) > 0
-            ? verdicts_.judge(call, item, freed)
-            : durability_.judge_locations(call, item.object, named);
-      }
+      on_holders(call, reply);
     } else if constexpr (std::is_same_v<M, wire::Done> || std::is_same_v<M, wire::Got>) {
       on_outcomes(call, reply.items);
     }
   });
+}
+
+void Calls::on_holders(const Call& call, const wire::In<wire::Holders>& reply) {
+  for (std::size_t index = 0; index < reply.answered; ++index) {
+    std::vector<Address> named;
+    bool has_raised = false;
+    for (const wire::Whereabouts& item : reply.items) {
+      if (item.index == index) named.push_back(item.holder);
+      has_raised = has_raised || item.index == index + wire::Whereabouts::kMissing;
+    }
+    const Call::Item& item = call.items.at(index);
+    if (named.empty() && !has_raised && item.object.owner.job != nullptr)
+      jobs_.judge_no_holder(call, item);
+    const Failure freed{ErrorCode::kObjectFreed, Cause::kNone, item.object.ref.owner_node};
+    std::ranges::count(named, Address{}) > 0
+        ? verdicts_.judge(call, item, freed)
+        : durability_.judge_locations(call, item.object, named);
+  }
 }
 
 void Calls::on_outcomes(const Call& call, std::span<const wire::Outcome> outcomes) {

@@ -40,6 +40,7 @@ class Calls {
   void on_request_to_owner(NodeId node, OwnerId worker, const wire::Message& message);
   void on_put(Call& call, const Ref& ref);
   void on_get(Call& call, std::span<const Ref> refs);
+  void on_holders(const Call& call, const wire::In<wire::Holders>& reply);
   void on_outcomes(const Call& call, std::span<const wire::Outcome> outcomes);
   void judge_passing_over(const Call& call, const Call::Item& item);
   void on_throttle_ended(const Call& call, OwnerId worker, bool is_rejected);
@@ -53,6 +54,7 @@ class Calls {
   Durability& durability_;
   Spread& spread_;
   JobNews& news_;
+  JobChecks& jobs_;
   Crowding crowding_;
   Verdicts verdicts_;
   Deadlines deadlines_;

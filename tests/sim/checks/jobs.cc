@@ -45,22 +45,35 @@ void JobChecks::judge_loss(const Call& call, const Call::Item& item, const Failu
   }
 }
 
+// Nobody knows of a retired member until it has joined again (12j).
+bool JobChecks::was_retired(NodeId node, NodeId reader, Time start) const {
+  const Path to_catalog{node, run_.scenario.catalog()};
+  const Time lately = start - (run_.scenario.timeout / 2);
+  return std::min(outages_.longest_break({reader, node}, lately, start),
+                  outages_.longest_break(to_catalog, lately, start)) >= run_.scenario.retire_after;
+}
+
+// A holder that is out of reach is no excuse, since the call can raise.
+void JobChecks::judge_no_holder(const Call& call, const Call::Item& item) {
+  if (!item.object.is_live() || item.object.owner.job->may_have_ended) return;
+  for (const auto& [node, holder] : item.object.presences) {
+    if (!holder.is_visible() || holder.was_damaged || holder.stays.back().begin > call.start ||
+        was_retired(node, call.node, call.start) || views_.was_ever_removed(node))
+      continue;
+    run_.violate("I5 false loss", "{} names no holder of {}, though n{} has it", call.name,
+                 short_name(item.object.ref.id), node);
+  }
+}
+
 // It need not be the same copy all the time: a drain may move it, or a reader's may outlast it.
 bool JobChecks::was_in_reach_throughout(const Call& call, const Call::Item& item) const {
   const Time since = std::max(call.verify_start, call.start - run_.scenario.tick());
-  // Nobody knows of a retired member until it has joined again (12j).
-  const auto is_retired = [&](NodeId node) {
-    const Path to_catalog{node, run_.scenario.catalog()};
-    const Time lately = call.start - (run_.scenario.timeout / 2);
-    return std::min(outages_.longest_break({item.reader, node}, lately, call.start),
-                    outages_.longest_break(to_catalog, lately, call.start)) >=
-           run_.scenario.retire_after;
-  };
   std::vector<Presence::Stay> stays;
   for (const auto& [node, holder] : item.object.presences) {
     for (const Presence::Stay& stay : holder.stays) {
       const Duration away = outages_.longest_break({item.reader, node}, since, stay.end);
-      if (!holder.was_damaged && away < run_.scenario.timeout / 2 && !is_retired(node))
+      if (!holder.was_damaged && away < run_.scenario.timeout / 2 &&
+          !was_retired(node, item.reader, call.start))
         stays.push_back(stay);
     }
   }

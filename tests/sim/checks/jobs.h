@@ -22,7 +22,8 @@ class JobChecks {
         news_(news),
         views_(views) {}
 
-  // REQUIRES of these three: the item is a job's object.
+  // REQUIRES of these four: the item is a job's object.
+  void judge_no_holder(const Call& call, const Call::Item& item);
   void judge_read(const Call& call, const Call::Item& item);
   void judge_loss(const Call& call, const Call::Item& item, const Failure& failure);
   // Whether a put or a free may have found too few nodes.
@@ -59,6 +60,7 @@ class JobChecks {
   bool is_published(const Object& object, Time when) const;
   bool was_freed(const Object& object, Time when) const;
   bool lacked_catalog(NodeId node, Time start) const;
+  bool was_retired(NodeId node, NodeId reader, Time start) const;
   bool was_in_reach_throughout(const Call& call, const Call::Item& item) const;
   bool was_hindered_anywhere(Time since) const;
   static bool must_be_known(const JobRecord& job);

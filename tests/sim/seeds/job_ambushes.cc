@@ -104,6 +104,25 @@ class JobAmbushes : Script {
   void holder_is_replaced_while_it_is_suspect() { is_replaced_while_suspect(ranking()[1]); }
   void founder_is_replaced_while_it_is_suspect() { is_replaced_while_suspect(founder_); }
 
+  // Views have the only holder back at different times, and a directory later still.
+  void only_holder_returns() {
+    const std::vector<NodeId> nodes = ranking();
+    const NodeId home = dice_.one_in(2) ? founder_ : nodes[2];
+    const Objects objects = put(1, {home});
+    if (objects.empty()) return;
+    silence(home, 3 * timeout_);
+    const Time back = run_.now() + (3 * timeout_);
+    run_.advance(timeout_);
+    worker_on(nodes[1]).get(objects);
+    run_.advance(back - run_.now() - tick_);
+    const std::array askers{&worker_on(nodes[1]), &worker_on(nodes[3])};
+    while (run_.now() < back + (timeout_ / 2) && run_.violation().empty()) {
+      for (Client* asker : askers) asker->locate(objects);
+      run_.advance(dice_.spread(run_.scenario.latency, tick_));
+    }
+    await_answers();
+  }
+
  private:
   void is_replaced_while_suspect(NodeId home) {
     const Objects objects = put(2, {home});
@@ -157,7 +176,7 @@ void lay_job_ambush(const Stage& stage) {
   const auto ambush = stage.world.run.dice.among(
       {&JobAmbushes::only_the_recorders_leave, &JobAmbushes::heir_misses_a_holder,
        &JobAmbushes::heir_is_ahead_of_a_holder, &JobAmbushes::steward_sleeps_through_a_restart,
-       &JobAmbushes::scatter_meets_a_silent_node,
+       &JobAmbushes::scatter_meets_a_silent_node, &JobAmbushes::only_holder_returns,
        &JobAmbushes::holder_is_replaced_while_it_is_suspect,
        &JobAmbushes::founder_is_replaced_while_it_is_suspect});
   (ambushes.*ambush)();

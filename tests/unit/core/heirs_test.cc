@@ -103,6 +103,27 @@ TEST_F(Heirs, AVerdictNamesTheSilentEvenDuringAnotherObjectsCall) {
   EXPECT_THAT(found.back().items, testing::ElementsAre(5));
 }
 
+// A large cluster's roster follows its view only after a pause.
+TEST_F(Heirs, AVerdictNamesAMemberThatHasOnlyJustComeBack) {
+  constexpr int kMembers = membership::Membership::kLargeCluster;
+  std::vector<Address> members(kMembers);
+  std::ranges::generate(members, [number = 0]() mutable { return node(number++); });
+  core_.set_roster(members);
+  wire::MemberRecord record{
+      .incarnation = 7, .counter = 1, .address = node(1), .flags = wire::MemberRecord::kDown};
+  record.accusers = (1U << membership::kRings) - 1;
+  pass(2);
+  ASSERT_TRUE(hear_on(view_link_to(peer(2)), encoded(wire::Gossip{}, {record})));
+  look_up(5);
+  for (int member = 2; member < kMembers; ++member) answer_roll_calls(member, {});
+  record = {.incarnation = 7, .counter = 2, .address = node(1)};
+  ASSERT_TRUE(hear_on(view_link_to(peer(2)), encoded(wire::Gossip{}, {record})));
+  ASSERT_TRUE(look_up(5).is_complete);
+  const auto found = take<wire::Found>(sent_to(9));
+  ASSERT_THAT(found, SizeIs(1));
+  EXPECT_EQ(found[0].holder, node(1));
+}
+
 // Node 2 has drained and ended, and may have left its copies to a node that this one does not know.
 class HeirsOfALeaver : public Heirs {
  protected:

@@ -48,6 +48,67 @@ TEST_P(LackingCopy, FailsNoListOfHoldersForAMemberThatIsOnlySuspect) {
   EXPECT_EQ(cluster_.finish(founder_, kCall), kSuccess);
 }
 
+// Node 0 has made a dataset of one copy, and is down.
+class OnlyHolder : public testing::Test {
+ protected:
+  void SetUp() override {
+    cluster_.pass(kTimeout);
+    ASSERT_EQ(cluster_.put(0, key_of(1)), kSuccess);
+    cluster_[0].is_paused = true;
+    cluster_.pass(2 * kTimeout);
+    Transfer& transfer = cluster_[1].core().transfer();
+    const PeerId heir = transfer.roster().shares().steward_at(node(0));
+    heir_ = transfer.peers().address(heir).port - node(0).port;
+    caller_ = heir_ == 1 ? 2 : 1;
+    locate(kCall + 1);
+    ASSERT_EQ(cluster_.finish(caller_, kCall + 1), ErrorCode::kNodeUnreachable);
+  }
+
+  void locate(wire::Tag tag = kCall) {
+    const wire::Named named = wire::named_by(cluster_.name_for(key_of(1)));
+    cluster_[caller_].say(wire::Locate{named.share, tag}, Items<wire::Locate>{named.number});
+    cluster_.settle();
+  }
+
+  Cluster cluster_{kMembers};
+  int heir_ = 0;
+  int caller_ = 0;
+};
+
+TEST_F(OnlyHolder, IsNamedThoughItsHeirsAnswerIsFromBeforeItsReturn) {
+  cluster_.is_stalled = [&](int from, int to) { return to == caller_ && from == heir_; };
+  locate();
+  cluster_[0].is_paused = false;
+  cluster_.is_stalled = [&](int from, int to) {
+    return to == caller_ && (from == heir_ || from == 0);
+  };
+  const membership::View& view = cluster_[caller_].core().membership().view();
+  ASSERT_TRUE(cluster_.pass_until(kTimeout, [&] { return !view.find(node(0))->is_absent(); }));
+  cluster_.is_stalled = [&](int from, int to) { return to == caller_ && from == 0; };
+  cluster_.settle();
+  EXPECT_EQ(cluster_[caller_].outcome(kCall), std::nullopt);
+  cluster_.is_stalled = nullptr;
+  EXPECT_EQ(cluster_.finish(caller_, kCall), kSuccess);
+  EXPECT_THAT(cluster_[caller_].located, ElementsAre(node(0)));
+}
+
+TEST_F(OnlyHolder, IsKnownToHaveLostItAsSoonAsAllMembersHaveSaidSo) {
+  cluster_.restart(0);
+  cluster_.pass(2 * kTimeout);
+  locate();
+  EXPECT_EQ(cluster_[caller_].outcome(kCall), kSuccess);
+  EXPECT_THAT(cluster_[caller_].located, IsEmpty());
+}
+
+TEST_F(OnlyHolder, MayBeAnyMemberThatTheCallerCannotReach) {
+  cluster_.restart(0);
+  cluster_.pass(2 * kTimeout);
+  cluster_.is_stalled = [&](int from, int to) { return from == caller_ && to == heir_; };
+  locate();
+  EXPECT_EQ(cluster_.finish(caller_, kCall, kTimeout), ErrorCode::kNodeUnreachable);
+  EXPECT_THAT(cluster_[caller_].located, ElementsAre(node(heir_)));
+}
+
 TEST(Founders, ThatWereAwayHearOfAFreeThoughAllOthersHaveRestarted) {
   Cluster cluster(8);
   ASSERT_EQ(cluster.put(0, key_of(1)), kSuccess);

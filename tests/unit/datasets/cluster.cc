@@ -304,6 +304,8 @@ bool TestNode::read_replies() {
         return at.index >= wire::Whereabouts::kMissing;
       };
       const bool is_short = std::ranges::any_of(holders->items, is_missing);
+      located.clear();
+      for (const wire::Whereabouts& at : holders->items) located.push_back(at.holder);
       outcomes_[holders->tag] = is_short ? ErrorCode::kNodeUnreachable : ErrorCode{};
     }
     if (message->as<wire::Ping>()) say(wire::Pong{});

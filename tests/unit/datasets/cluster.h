@@ -104,6 +104,7 @@ class TestNode final : private Links, private WorkerLinks {
 
   std::vector<Ref> listed;
   std::vector<Ref> lost;
+  std::vector<Address> located;  // By the latest Locate.
   bool is_paused = false;
   bool has_silent_kernel = false;  // Others can tell that it acknowledges nothing.
   bool is_cut_from_catalog = false;
