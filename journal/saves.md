@@ -58,5 +58,16 @@ Each save now writes a spare of its manifest first, and afterwards puts back the
 
 A conditional write would close the window on S3, but not on NFS. To let a load fall back on a spare would give an older save for a damaged one, with no error.
 
-The first form ignored every spare that the save had seen before, which a second reader (a model) broke with three saves. Now it ignores only those whose number no living save can have.
-One ambiguity remains: if a place's manifest has been lost after exactly two saves, and two parts finish the next save together, the second can put the old save's spare back.
+## Numbers never go back
+A save's number was one more than the manifest's, so it began again at 1 if the manifest was lost or damaged. A spare with a higher number could then be older, and a save had to guess which.
+
+| Rule | What was wrong with it |
+|---|---|
+| Ignore every spare that the save has seen before | A second reader (a model) broke it with three saves |
+| Ignore those whose number no living save can have | If two parts ended together, the second took the spare with the next number for a later one, and put the older save back. We knew of that after a lost manifest. The test showed it after a damaged or an old one too. And the manual's advice, to copy the highest spare, gave the older save even with no parts |
+| If there is no manifest, take one more than the highest spare | A first save whose last part is killed between its spare and its manifest looks just the same. Run again, that part would begin a new save, and exit with 0 though nothing was saved |
+| **Take the highest number of any file, if that is more than the manifest gives** | Nothing that we know of. Two saves may share a number, as they could before |
+
+No file then has a higher number than a save that begins, so every higher spare is a later one, and the guessing is deleted. The format is the same.
+It costs one more listing for each save. After a lost manifest, the old save's packs stay until the second save.
+The tests are `test_no_older_save_comes_back_after_harm_to_the_manifest`, `test_the_highest_spare_is_the_last_save_though_a_manifest_was_lost`, and for the third rule `test_a_first_save_whose_last_part_was_killed_ends_when_that_is_run_again`.

@@ -43,7 +43,7 @@ class Saver {
   using Objects = std::span<const ToSave* const>;
 
   Result<std::vector<wire::JobInfo>> list_family(JobId job);
-  Result<std::uint64_t> read_last_id();
+  Result<std::uint64_t> read_last_id(std::span<const std::string> names);
   Result<> list(const Job& job);
   Result<> list_own(const Job& job);
   Result<> list_shuffle(const Job& child);
@@ -56,7 +56,7 @@ class Saver {
   Result<> publish(std::string_view name, const SavedJob& contents);
   void assemble();
   Result<> commit(const Job& job);
-  Result<> restore_later_save(std::span<const std::string> of_old);
+  Result<> restore_later_save();
 
   Client& client_;
   Session& session_;
@@ -70,7 +70,8 @@ class Saver {
 };
 
 Result<bool> Saver::save(const Job& job) {
-  return read_last_id()
+  return place_.list()
+      .and_then([&](const auto& names) { return read_last_id(names); })
       .and_then([&](std::uint64_t last) {
         saved_.id = last + 1;
         return list(job);
@@ -92,10 +93,15 @@ Result<std::vector<wire::JobInfo>> Saver::list_family(JobId job) {
   });
 }
 
-Result<std::uint64_t> Saver::read_last_id() {
-  return place_.read(kManifestName).map([](const std::optional<Buffer>& bytes) {
+// Ids never go back, though the manifest may be lost or old: any file shows that the save before
+// its own has ended. Its own may not have, so that id is used again.
+Result<std::uint64_t> Saver::read_last_id(std::span<const std::string> names) {
+  std::uint64_t highest = 1;
+  for (const std::string& name : names)
+    highest = std::max(highest, SavedJob::id_in(name).value_or(0));
+  return place_.read(kManifestName).map([&](const std::optional<Buffer>& bytes) {
     const Result<SavedJob> last = SavedJob::decode(bytes ? Bytes(*bytes) : Bytes());
-    return last ? last->id : 0;
+    return std::max(last ? last->id : 0, highest - 1);
   });
 }
 
@@ -341,7 +347,8 @@ Result<> Saver::commit(const Job& job) {
   assemble();
   const Result<std::vector<std::string>> names =
       list_family(job.id).and_then([&](auto&&) { return place_.list(); });
-  const Result<std::uint64_t> last = names.and_then([&](auto&&) { return read_last_id(); });
+  const Result<std::uint64_t> last =
+      names.and_then([&](const auto& all) { return read_last_id(all); });
   if (!last) return fail(last.error());
   if (*last + 1 != saved_.id && *last != saved_.id) {
     return fail(ErrorCode::kSystem,
@@ -352,26 +359,21 @@ Result<> Saver::commit(const Job& job) {
     const std::optional<std::uint64_t> id = SavedJob::id_in(name);
     return !id || *id - saved_.id <= 1;
   });
-  // These are from before the manifest was lost, since nobody who is saving now has such an id.
-  std::vector<std::string> of_old = *names;
-  std::erase_if(of_old,
-                [&](auto& name) { return *last > 0 && SavedJob::id_in(name) <= *last + 1; });
   if (Result<> spare = publish(saved_.prefix() + std::string(kSpare), saved_); !spare) return spare;
   const Result<> published = publish(kManifestName, saved_);
-  const Result<> restored = restore_later_save(of_old);
+  const Result<> restored = restore_later_save();
   if (published && restored) place_.remove(outdated);
   return published ? restored : published;
 }
 
 // After a pause, this save may have replaced the manifest of a later one, which has removed its
-// packs. That one has written its spare first. REQUIRES: `of_old` are sorted.
-Result<> Saver::restore_later_save(std::span<const std::string> of_old) {
+// packs. That one has written its spare first.
+Result<> Saver::restore_later_save() {
   for (std::uint64_t current = saved_.id;;) {
     Result<std::vector<std::string>> spares = place_.list();
     if (!spares) return fail(spares.error());
     std::erase_if(*spares, [&](const std::string& name) {
-      return !name.ends_with(kSpare) || SavedJob::id_in(name) <= current ||
-             std::ranges::binary_search(of_old, name);
+      return !name.ends_with(kSpare) || SavedJob::id_in(name) <= current;
     });
     if (spares->empty()) return {};
     current = *SavedJob::id_in(spares->back());

@@ -160,6 +160,35 @@ def test_a_save_that_is_overtaken_by_two_others_leaves_the_last(bucket, here, ba
     assert list(here.keys(here.jobs()[0])) == ["first", "second"]
 
 
+@pytest.mark.parametrize("harm", ["lost", "damaged", "old"])
+def test_no_older_save_comes_back_after_harm_to_the_manifest(bucket, here, background, harm):
+    """Two runs of the last part end together. A save that is killed late leaves an old manifest."""
+    save = partial(bucket.plasmid, "save", "cohort", "s3://lab/night")
+    job = here.job("cohort")
+    here.put(b"GATTACA", job=job, key="first")
+    assert save().returncode == 0
+    name = "night/plasmid.manifest"
+    old = bucket.contents()[name]
+    for _ in range(2 if harm == "old" else 1):
+        assert save().returncode == 0
+    if harm == "lost":
+        bucket.boto(f"bucket.Object({name!r}).delete()")
+    else:
+        bucket.fill({name: old if harm == "old" else old[:-1]})
+    here.put(b"ACGT", job=job, key="second")
+    assert save("--part", "0/2").returncode == 0
+    bucket.fail(r"PUT \.part held 1")
+    late = background(save, "--part", "1/2")
+    wait_until(lambda: any(re.match(r"PUT .*\.part", it) for it in bucket.requests()), "it waits")
+    assert save("--part", "1/2").returncode == 0
+    (bucket.home / "go-on").touch()
+    assert late.result().returncode == 0
+    here.end_job(job)
+    done = bucket.plasmid("load", "s3://lab/night")
+    assert done.returncode == 0, done.stderr
+    assert list(here.keys(here.jobs()[0])) == ["first", "second"]
+
+
 @pytest.mark.parametrize("shares", [True, False])
 def test_many_nodes_read_a_snapshots_bytes_from_the_bucket_once(bucket, start_cluster, shares):
     """Root has only a private copy, unless the node's is immutable."""

@@ -260,6 +260,23 @@ def test_the_files_of_a_save_that_never_ended_go_with_a_later_one(here, job, scr
     assert sorted(path.suffix for path in scratch.iterdir()) == [".manifest", ".pack", ".spare"]
 
 
+def test_the_highest_spare_is_the_last_save_though_a_manifest_was_lost(here, job, scratch):
+    for _ in range(2):
+        here.save(job, scratch)
+    (scratch / "plasmid.manifest").unlink()
+    here.put(b"ACGT", job=job, key="new")
+    here.save(job, scratch)
+    shutil.copy(max(scratch.glob("*.spare")), scratch / "plasmid.manifest")
+    assert contents(here, here.load(scratch)) == DATA | {"new": b"ACGT"}
+
+
+def test_a_first_save_whose_last_part_was_killed_ends_when_that_is_run_again(here, job, scratch):
+    assert save_in_parts(here, job, scratch, [0, 1, 2]) == [False, False, True]
+    (scratch / "plasmid.manifest").unlink()  # As if only the spare had been written.
+    assert save_in_parts(here, job, scratch, [2]) == [True]
+    assert contents(here, here.load(scratch)) == DATA
+
+
 def test_a_part_of_a_load_that_has_failed_is_run_again(here, there, job, scratch):
     here.save(job, scratch)
     here.end_job(job)
