@@ -158,7 +158,10 @@ class KeyRules(Verdict):
         self.caused("lost_cause", not why, text, call, tag="key")
 
     def shuffle(self, call):
-        """It asks the catalog, and then gets the layout. That get has a timeout of its own."""
+        """It asks the catalog, and then puts the layout, or gets it with a timeout of its own."""
+        if "cannot make" in (call.messages or {}).get("NodeUnreachable", ""):
+            self.write_error(call, call.error)
+            return self.catalog_call(call, has_cause=True)
         away = touching(self.h.catalog_silence(call.host), call.start, call.end)
         if call.error or not away:
             return self.catalog_call(call)

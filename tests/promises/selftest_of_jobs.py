@@ -182,6 +182,14 @@ def home_that_has_yet_to_join(s, bad):
     s.call("get", 2, 20, 21.8, "ObjectLost")
 
 
+def second_holder_that_has_yet_to_join(s, bad):
+    s.put["copies"] = 2
+    s.event("freeze_catalog", 8, 30)
+    s.restart(3, 9)
+    s.event("cut", 19, 25, pairs=[[1, 2]] + [[3, 2]] * (not bad))
+    s.call("get", 2, 20, 21.8, "ObjectLost")
+
+
 def suspect_left_out(s, bad):
     job(s, copies=2)
     s.freeze(3 if bad else 0, 10.2, 10.9)
@@ -196,6 +204,7 @@ def second_copy_on_a_dead_node(s, bad):
 
 JOB_CASES = [
     ("lost_cause", home_that_has_yet_to_join),
+    ("lost_cause", second_holder_that_has_yet_to_join),
     ("copies_made", suspect_left_out),
     ("copies_made", second_copy_on_a_dead_node),
     ("unreachable_cause", scatter_to_a_frozen_node),

@@ -70,7 +70,15 @@ def read_refused(s, bad):
     call(s, "shuffle_read", 20, name="s", error="NodeUnreachable")
 
 
+def layout_refused(s, bad):
+    for host in (1,) if bad else (0, 1, 3):
+        die(s, host, 16, 30)
+    messages = {"NodeUnreachable": "cannot make 2 copies"}
+    call(s, "shuffle", 20, error="NodeUnreachable", messages=messages)
+
+
 KEY_CASES = [
+    ("unreachable_cause", layout_refused),
     ("unreachable_cause", refused_beside_a_death),
     ("unreachable_cause", read_refused),
     ("key_order", missed),

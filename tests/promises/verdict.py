@@ -174,9 +174,9 @@ class Verdict:
             return True
         return call.start > free.end + 3 * self.T and self.settled(call, timeouts=3)
 
-    def catalog_call(self, call):
+    def catalog_call(self, call, has_cause=False):
         """Judges a call that needs only its own node and the catalog."""
-        if not self.blames_the_catalog(call):
+        if not (has_cause or self.blames_the_catalog(call)):
             self.usual_error(call, call.error, "job_call_cause")
         if call.end - call.start > self.T / 2:
             self.catalog_in_time(call)
@@ -368,8 +368,7 @@ class Verdict:
         for host in h.hosts:
             if thing.job and self.has_only_drained(call, host, reader):
                 continue
-            is_down = touching(h.down(host, MAYBE), call.start, call.start)
-            if not is_down or self.is_living_home(call, thing, host):
+            if not touching(h.down(host, self.down_as(call, thing, host)), call.start, call.start):
                 kills[self.storm_at(call.end)] += self.holder_failed(call, thing, host, reader)
         damaged = sum(h.damaged(thing, host, end=call.end) for host in h.hosts)
         orderly = sum(life.how == "expired" and life.status == 0 for life in stops)
@@ -385,13 +384,14 @@ class Verdict:
             else ""
         )
 
-    def is_living_home(self, call, thing, host) -> bool:
-        return host == thing.home and not self.h.stops(host, thing.put.start, call.end)
+    def down_as(self, call, thing, host) -> tuple:
+        """A node that has run since the put can have a copy, and must then serve it, even if the
+        catalog has yet to admit it.
+        """
+        return MAYBE if self.h.stops(host, thing.put.start, call.end) else SURELY
 
     def holder_failed(self, call, thing, host, reader) -> bool:
-        """A home that took the object must serve it, even if the catalog has yet to admit it."""
-        down = SURELY if self.is_living_home(call, thing, host) else MAYBE
-        return self.h.seems_dead(call, host, a=reader, down=down)
+        return self.h.seems_dead(call, host, a=reader, down=self.down_as(call, thing, host))
 
     def outlasts_its_storms(self, thing) -> bool:
         return self.h.settings.get("one_rack") and thing.copies > 1
