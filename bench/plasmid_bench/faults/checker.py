@@ -65,7 +65,7 @@ class _Checker:
                 self._check_get(call, name, result)
             elif call.saves and succeeded(result):
                 thing = self._history.objects[name]
-                self._check_not_drained(call, thing)
+                self._check_not_drained(call, thing, call.to[position])
                 if thing.home != call.to[position]:
                     self._check_passing_over(call, thing, call.to[position])
         if call.verb == "locate" and not call.said:
@@ -130,8 +130,13 @@ class _Checker:
         )
         self._judge(Promise.HOME, thing.is_detached and has_cause, call, "it passed over a node")
 
-    def _check_not_drained(self, call: Call, thing: Object) -> None:
-        """A draining node passes on the objects that outlive it."""
+    def _check_not_drained(self, call: Call, thing: Object, named: int) -> None:
+        """A draining node passes on the objects that outlive it, even as their last resort.
+
+        If it kept one all the same, that would be lost without a cause when it is stopped.
+        """
+        if thing.is_detached and thing.home == call.host != named:
+            return
         hosts = {thing.home} if thing.is_detached else {call.host, thing.home}
         if any(self._outages.is_drained(host, call.start, call.end) for host in hosts):
             self._judge(Promise.DRAINING, False, call, "it succeeded")

@@ -394,14 +394,13 @@ def a_detached_objects_free_that_fails_for_one_member(record, cut_off):
     record.call(OWNER, "free", "c", 12, 13.6, ["NodeUnreachable"])
 
 
-@story(Promise.JUSTIFIED, [READER], [OWNER, HOME, OTHER])
-def a_freed_object_that_is_lost_to_a_reader_who_reaches_the_catalog(record, cut_off):
+@story(Promise.JUSTIFIED, "ObjectFreed", "ObjectLost")
+def a_freed_object_that_is_lost_to_a_reader_who_had_it(record, error):
     record.save("c", detached=True)
     record.get(3, 3.1, CRC, name="c")
     record.call(OWNER, "free", "c", 9, 9.1, [0])
-    for host in cut_off:
-        record.fault("cut", host, 10, 20)
-    record.get(10.1, 11.9, "ObjectLost", name="c")
+    record.fault("cut", READER, 10, 20)
+    record.get(10.1, 11.9, error, name="c")
 
 
 @story(Promise.JUSTIFIED, 2.21, 2.19)

@@ -103,6 +103,13 @@ def a_jobs_scatter_that_names_a_drained_node(record, home):
     record.save("c", at=10, detached=True, homes=[home])
 
 
+@story(Promise.DRAINING, HOME, OWNER)
+def a_drained_node_as_its_own_scatters_last_resort(record, named):
+    record.fault("drain", OWNER, 9, 11)
+    record.fault("freeze node", HOME, 9, 11)
+    record.save("c", at=10, detached=True, home=named, homes=[OWNER])
+
+
 @story(Promise.HOME, True, False)
 def a_scatter_that_passes_over_a_node(record, detached):
     record.fault("drain", HOME, 9, 11)
