@@ -328,10 +328,11 @@ class ReadingRules(Verdict):
                 )
 
     def is_suspect(self, call, thing, host) -> bool:
-        """Heirs take over from a founder that is still silent, after as little as T/5."""
+        """An heir does not wait for a holder that has been silent for as little as T/5."""
         spans = touching(self.h.silence(call.host, host), call.start, call.end)
-        is_founder = thing.job and host == thing.put.host
-        return is_founder and any(start <= call.end - self.T / 5 for start, _ in spans)
+        return self.may_ask_an_heir(call, thing) and any(
+            thing.put.start < start <= call.end - self.T / 5 for start, _ in spans
+        )
 
     def may_have_taken(self, thing, host) -> bool:
         """A node that was dead or frozen for all of a put has confirmed no copy."""
