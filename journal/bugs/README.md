@@ -9,7 +9,6 @@ with which an independent review first showed the bug. The [known issues](../../
 - [A few of the simulator's seeds in 10,000 fail](jobs-rare-seeds-fail.md)
 - [Single puts can take the room that their readers need](store-single-puts-book-nothing.md)
 - [Every reader retains a dataset whose primary no node can take](datasets-every-reader-retains.md)
-- [A scatter fails if a home restarts before the second copy](jobs-scatter-fails-for-a-restarted-home.md)
 - [A short cut beside resets, or beside another cut, can give a false error](transfer-short-cut-beside-resets.md)
 - [A cut of just under half a timeout can give an error on a link that is slow and full](transfer-short-cut-on-a-slow-full-link.md)
 - [A node that is starved of CPU can be taken for dead](transfer-starved-node-is-taken-for-dead.md)
@@ -445,6 +444,7 @@ These have no fix, and are in the [failure model](../../docs/guarantees.md#failu
 - [A list could raise for a cut of under half a timeout](jobs-lists-waited-for-a-dropped-answer.md)
 - [`locations` raised for a brief cut, and `locations_many` waited anew for each window](jobs-locations-raised-early-and-late.md)
 - [`locations` gave an empty list just after the only holder had returned](jobs-locations-was-empty-after-a-thaw.md)
+- [A scatter failed if a home restarted before the second copy](jobs-scatter-fails-for-a-restarted-home.md)
 - [A count of detached objects was short if a node was cut off before it had joined](jobs-unjoined-node-saved-unannounced.md)
 - [A healthy node served a freed object whose holder only it could reach](jobs-free-missed-a-holder-behind-a-bridge.md)
 - [`plasmid jobs --end LABEL` failed while any job could not be counted](commands-end-needs-a-whole-list.md)

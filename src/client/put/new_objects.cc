@@ -282,6 +282,8 @@ void Replicator::settle_oldest() {
       if (failure.cause == Cause::kTooFewNodes || failure.cause == Cause::kNoRoom) {
         stopped_ = error;
       }
+      if (failure.cause == Cause::kNoCopy && failure.code == ErrorCode::kNodeUnreachable)
+        has_lost_any_ = true;
       undo(object, error);
     } else if (object->is_of_job() && failure.node != Address{}) {
       object->set_second(failure.node);

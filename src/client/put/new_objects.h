@@ -122,6 +122,8 @@ class Replicator {
   // Gives the call that settle_oldest() would wait for, or null when all is done.
   Call* ask_for_more();
   void settle_oldest();
+  // A home has lost an object that it had stored, as by a restart. The caller could send it again.
+  bool has_lost_any() const { return has_lost_any_; }
 
  private:
   struct Batch {
@@ -142,6 +144,7 @@ class Replicator {
   std::deque<Batch> asked_;
   std::vector<ObjectId> failed_;
   std::optional<Error> stopped_;
+  bool has_lost_any_ = false;
 };
 
 // Runs a Replicator to its end.

@@ -27,7 +27,8 @@ constexpr std::uint64_t kLargestReserve = 256 * kMiB;
 constexpr std::uint64_t kMostStagedAhead = 16 * kMiB;
 // A scatter whose destination has stalled must leave other scatters most of wire::kMostBacklog.
 constexpr std::size_t kMostUnsaved = 64 * kMostInBatch;
-// A booked attempt fails only if a node or the worker stalls, or a connection breaks.
+// A booked attempt fails only if a node or the worker stalls, a connection breaks or a home
+// restarts.
 constexpr int kMostAttempts = 16;
 
 // Saves one call's buffers a batch at a time. Buffers for other nodes are staged in this node's
@@ -122,6 +123,9 @@ class BatchWriter {
       if (must_start_again_) break;
       if (must_pause_for(*oldest)) return false;
       replicator_->settle_oldest();
+      must_start_again_ =
+          attempts_ < kMostAttempts && saving_.is_in_job() && replicator_->has_lost_any();
+      if (must_start_again_) break;
     }
     return true;
   }

@@ -3,12 +3,9 @@
 import os
 import signal
 
-import pytest
-
 from support import PATIENCE_SECONDS, frozen, wait_until
 
 
-@pytest.mark.xfail(reason="journal/bugs/jobs-scatter-fails-for-a-restarted-home.md", strict=False)
 def test_a_scatter_outlasts_the_restart_of_a_home_that_had_its_object(start_cluster, start_worker):
     cluster = start_cluster(4, timeout=10 * PATIENCE_SECONDS)
     script = """
