@@ -26,7 +26,7 @@ and nodes now share [one view of the cluster](membership.md). The objects of [jo
 **Version 3.0 asks where it used to guess.** Version 2 inferred the cluster's facts from dials and silence, and made a mounted copy pass for its original. Each fix left a smaller unknown case, which became the next bug.
 Now [a small catalog](catalog.md) records the members, the jobs and what they saved and freed, at [no cost that the main job shows](runs/cost-of-the-catalog.md). A snapshot has a name of its own, and [a misused ref raises](hidden-refs.md).
 
-**What is still open:** [some cases break a promise](../docs/known-issues.md), `make soak` fails on [rare seeds](simulator.md), the job has never run on 600 real machines, most [goals for speed](../docs/performance.md) are missed, and the C++ is [a third over its goal](runs/cold-review-2.0.md).
+**What is still open:** [some cases break a promise](../docs/known-issues.md), `make soak` fails on [rare seeds](simulator.md), the job has run on 500 virtual machines but on no physical ones, most [goals for speed](../docs/performance.md) are missed, and the C++ is [a third over its goal](runs/cold-review-2.0.md).
 
 ## The records
 ### The shape
@@ -141,6 +141,7 @@ Now [a small catalog](catalog.md) records the members, the jobs and what they sa
 |---|---|
 | [Speed is the main job's time over its wire limit, with every byte checked outside the store](benchmark-harness.md) | Stands |
 | [The main job also runs on separate machines, started by any launcher](real-machines.md) | Stands |
+| [At full size, the job waits for its slowest machine](time-at-full-size.md) | A measurement |
 
 ### Testing
 | Decision | Does it stand? |

@@ -2,7 +2,7 @@
 
 2027-01-04, revisited on 2027-01-05 and 2027-01-08. **Stands.**
 
-**The job has never run on 600 machines.** The most is 256 virtual machines, where one run took 1.37 times the [wire limit](README.md#terms) and showed [a flaw in the swarm](#dead-ends-at-the-source). With that fixed, three full runs on 254 machines took 1.12, 1.11 and 1.12.
+**The job has never run on 600 machines.** The most is [500 virtual ones, with version 3](time-at-full-size.md). Version 1 ran on 256, where one run took 1.37 times the [wire limit](README.md#terms) and showed [a flaw in the swarm](#dead-ends-at-the-source). With that fixed, three full runs on 254 machines took 1.12, 1.11 and 1.12.
 
 ## The problem
 Every figure came from one machine, where hundreds of nodes share 32 cores and have no real network between them. The benchmark could not leave that machine, because it forked its workers and spoke to them through pipes.
