@@ -2,7 +2,6 @@
 
 import os
 import re
-import shutil
 import sys
 
 import pytest
@@ -13,7 +12,7 @@ DOCUMENTS = [str(path.relative_to(ROOT)) for path in [*ROOT.glob("*.md"), *ROOT.
 # The README's examples are run one by one. The benchmarks' is a fragment, and would need root.
 NOT_ONE_PROGRAM = {"README.md", "docs/benchmarks.md"}
 SHELL_OUTPUT = {
-    "README.md": "/examples/hello.py\n",
+    "README.md": "GATTACA\n",
     "docs/datasets.md": "GATTACA\n",
     "docs/guide.md": "GATTACA\n1\n",
 }
@@ -48,7 +47,6 @@ def test_each_example_of_the_readme_runs_by_itself():
 @pytest.mark.parametrize("document", sorted(having("sh")))
 def test_the_shell_examples_run(document, command, scratch, monkeypatch):
     monkeypatch.setenv("PATH", os.path.dirname(sys.executable), prepend=os.pathsep)
-    shutil.copytree(ROOT / "examples", scratch / "examples")
     done = run("sh", "-e", script_of(document, scratch, "sh"), cwd=scratch)
     assert done.returncode == 0, done.stderr
     assert SHELL_OUTPUT.get(document, "") in done.stdout
