@@ -105,6 +105,11 @@ def test_idle_things_cost_a_round_no_instructions():
     run_experiment("idle-things")
 
 
+@pytest.mark.parametrize("wave", ["silent-wave", "wave-with-notice"])
+def test_a_wave_during_writes_fails_no_call_and_adds_little(wave):
+    run_experiment(wave, "--nodes", "66")
+
+
 def test_a_cut_from_one_of_many_holders_is_noticed_in_time():
     run_experiment("cut-from-a-holder")
 

@@ -33,6 +33,8 @@ bool cut_from_a_holder(const Knobs& knobs);
 bool dead_node(const Knobs& knobs);
 bool members(const Knobs& knobs);
 bool unit_costs(const Knobs& knobs);
+bool silent_wave(const Knobs& knobs);
+bool wave_with_notice(const Knobs& knobs);
 
 inline const std::map<std::string, bool (*)(const Knobs&)> kExperiments{
     {"storm", storm},
@@ -47,6 +49,8 @@ inline const std::map<std::string, bool (*)(const Knobs&)> kExperiments{
     {"cut-under-load", cut_under_load},
     {"slow-source", slow_source},
     {"thawed-node", thawed_node},
+    {"silent-wave", silent_wave},
+    {"wave-with-notice", wave_with_notice},
 };
 
 }  // namespace plasmid::sim

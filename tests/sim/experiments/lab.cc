@@ -32,8 +32,10 @@ Scenario scenario_for(const Knobs& knobs, Lab::Defaults defaults) {
   scenario.timeout = Duration(std::llround(knobs.timeout_seconds * std::nano::den));
   scenario.full_timeout = 3 * scenario.timeout;
   scenario.orphan_time = 360 * scenario.timeout;
-  scenario.bytes_per_second = 8 * kGiB;
-  scenario.latency = 5us;
+  scenario.bytes_per_second = defaults.bytes_per_second;
+  scenario.latency = defaults.latency;
+  for (NodeId node = 0; defaults.racks > 0 && node < scenario.nodes; ++node)
+    scenario.racks.push_back(node % defaults.racks);
   scenario.socket_bytes = 4 * kMiB;
   return scenario;
 }
@@ -67,10 +69,11 @@ Lab::Lab(const Knobs& knobs, Defaults defaults)
     : world(knobs.seed, scenario_for(knobs, defaults), knobs.prints_trace) {
   fmt::print("{} nodes on {} cores, with a timeout of {} s\n", nodes(), run.scenario.cores,
              knobs.timeout_seconds);
-  for (NodeId node = 0; node < nodes(); ++node) {
+  for (NodeId node = 0; node < nodes() - (defaults.has_spares ? nodes() / 11 : 0); ++node) {
     machines.push_back(std::make_unique<Machine>(world, node));
     workers_.push_back(&machines.back()->add_client());
   }
+  machines.resize(nodes());
   if (!defaults.joins) wait(3s);
 }
 

@@ -17,6 +17,10 @@ class Lab {
     std::uint64_t store_bytes = 6 * kMiB;
     bool joins = false;
     bool has_datasets = false;
+    RackId racks = 0;
+    bool has_spares = false;  // The last eleventh of the nodes are not started.
+    std::uint64_t bytes_per_second = 8 * kGiB;
+    Duration latency = std::chrono::microseconds(5);
   };
 
   // What the nodes have used so far.
@@ -33,6 +37,7 @@ class Lab {
   Lab(const Knobs& knobs, Defaults defaults);
 
   NodeId nodes() const { return run.scenario.nodes; }
+  NodeId started_nodes() const { return static_cast<NodeId>(workers_.size()); }
   Client& worker_on(NodeId node) { return *workers_[node]; }
   // Waits for them, and gives those that were saved.
   Objects save(Client& worker, const std::vector<Client::NewObject>& objects,
