@@ -32,12 +32,14 @@ const wire::JobInfo* JobsPart::living(JobId id) const {
   return found == jobs_.end() ? wire::built_in_job(id) : &found->second.info;
 }
 
+// A node can make a job or a share before it has been admitted, and may never be.
 bool JobsPart::is_of_this_cluster(OwnerId share) {
   const MembersPart& members = host_.members();
   if (std::exchange(numbered_at_, members.version()) != members.version()) {
     first_numbers_.clear();
     for (const auto& [life, row] : members.lives())
       first_numbers_.insert(wire::first_number_of(life));
+    for (const auto& [life, maker] : makers_) first_numbers_.insert(wire::first_number_of(life));
   }
   const std::uint64_t number =
       wire::number_of(share) % wire::number_of(OwnerId{wire::kImageShareBit});
@@ -45,16 +47,16 @@ bool JobsPart::is_of_this_cluster(OwnerId share) {
   return after != first_numbers_.begin() && number - *std::prev(after) < kMostNumbersOfLife;
 }
 
-// A node can make a job before it has been admitted, and may never be.
 bool JobsPart::is_of_this_cluster(JobId job) {
   constexpr std::uint64_t kUndoesJobOf = 0xf1de83e19937733d;
   const std::uint64_t number = static_cast<std::uint64_t>(job) * kUndoesJobOf;
-  const auto has_made_it = [&](const auto& maker) {
-    return number - wire::first_number_of(maker.first) < kMostNumbersOfLife;
-  };
   return number < wire::number_of(OwnerId{wire::kImageShareBit}) &&
-         (is_of_this_cluster(wire::share_of(number, 0)) ||
-          std::ranges::any_of(makers_, has_made_it));
+         is_of_this_cluster(wire::share_of(number, 0));
+}
+
+void JobsPart::note_founder(std::uint64_t incarnation) {
+  if (!host_.members().lives().contains(incarnation) && !makers_.contains(incarnation))
+    note_maker(incarnation, 0);
 }
 
 std::vector<JobId> JobsPart::driven_from(std::uint64_t incarnation) const {
@@ -244,6 +246,7 @@ void JobsPart::list_family(const Call& call, JobId id) {
 // A make is repeated only while its call waits, so only the latest makers are remembered.
 void JobsPart::note_maker(std::uint64_t incarnation, std::uint64_t sequence) {
   constexpr std::size_t kMostMakers = 4096;
+  if (!makers_.contains(incarnation)) numbered_at_.reset();
   const Maker maker = makers_[incarnation] = {sequence, host_.stamp().revision};
   host_.put(kJobMakers, Fields().add(incarnation), Fields().add(sequence).add(maker.revision));
   if (makers_.size() <= kMostMakers) return;

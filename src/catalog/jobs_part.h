@@ -30,6 +30,7 @@ class JobsPart final : public Part {
   // Whether a life that the catalog remembers has numbered that share, or that job.
   bool is_of_this_cluster(OwnerId share);
   bool is_of_this_cluster(JobId job);
+  void note_founder(std::uint64_t incarnation);
   // These two are of the jobs whose drivers are workers of that incarnation.
   std::string names_of_driven(std::uint64_t incarnation) const;
   void end_driven(std::uint64_t incarnation);
@@ -72,7 +73,7 @@ class JobsPart final : public Part {
   std::map<std::pair<JobId, std::string>, JobId> children_;  // By parent and label.
   Map<std::uint64_t, Maker> makers_;
   std::set<std::uint64_t> first_numbers_;  // Of all lives, as of that version of the members.
-  std::uint32_t numbered_at_ = 0;
+  std::optional<std::uint32_t> numbered_at_;
   std::map<SessionId, Address> nodes_;
   std::map<SessionId, std::vector<JobId>> untold_;
   // The time for which a catalog has run, and has heard from some node.

@@ -185,6 +185,7 @@ Fate SharesPart::open(const Call& call, const wire::ShareReport& report) {
   if (report.step == Step::kFound && !shares_.contains(report.share)) {
     Share& share = shares_[report.share] = {report.job, call.node, call.incarnation};
     by_job_[share.job].insert(report.share);
+    host_.jobs().note_founder(call.incarnation);
     set_steward(report.share, share, call.incarnation);
   }
   Share* share = find_in(shares_, report.share);

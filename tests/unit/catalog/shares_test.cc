@@ -122,6 +122,23 @@ TEST_F(CatalogShares, AClosedShareThatIsWhollyFreedLeavesNoRowAndNeverOpensAgain
   EXPECT_EQ(share_bytes(), 0);
 }
 
+TEST_F(CatalogShares, AShareOfANodeThatWasNeverAdmittedIsNotForeignOnceItIsForgotten) {
+  const OwnerId own = wire::share_of(wire::first_number_of(kFounder), 1);
+  const NumberSet numbers = NumberSet::between(1, 2);
+  const auto is_foreign = [&](OwnerId share) {
+    const Buffer request = encoded(wire::FreeNumbers{}, share_runs(share, numbers));
+    return !ask_for<wire::ForeignShares>(kOther, request).items.empty();
+  };
+  EXPECT_TRUE(is_foreign(own));
+  publish(own, Step::kFound, numbers);
+  free(own, numbers);
+  publish(own, Step::kClose);
+  EXPECT_FALSE(is_foreign(own));
+  restart();
+  EXPECT_FALSE(is_foreign(own));
+  EXPECT_TRUE(is_foreign(wire::share_of(wire::first_number_of(kOther), 1)));
+}
+
 TEST_F(CatalogShares, AFreeOutlastsALaterPublicationAndARestart) {
   publish(kTwoCopies, Step::kFound);
   free(kTwoCopies, NumberSet::between(5, 7));
