@@ -107,6 +107,11 @@ Ticks ListRefsCall::patience() const {
 
 void ListRefsCall::on_beat() {
   ++beats_;
+  // A new question gives a catalog that has left the last one unanswered no new timeout.
+  const Time away =
+      std::max(cluster_.catalog.away_since(), list_.has_gap != 0 ? Time() : asked_at_);
+  if (asked_ && away != kNever && cluster_.catalog.gives_up_at(away) <= context_.now)
+    return fail(not_sent(cluster_.catalog.failure()));
   if (must_start_again_) return start();
   if (!has_slices_ || is_confirming_) return;
   if (!std::exchange(has_moved_, false) && !is_impatient()) read_catalog();

@@ -66,6 +66,14 @@ TEST_F(OpenShare, TakesPutsWithoutTheCatalogForAnyLengthOfTime) {
   EXPECT_THAT(cluster_[1].listed, SizeIs(puts_));
 }
 
+TEST_F(OpenShare, AListsLaterPartGivesASilentCatalogNoNewTimeout) {
+  cut_off({1});
+  const wire::Tag first = cluster_[1].list();
+  EXPECT_EQ(cluster_.finish(1, first, kTimeout * 3 / 4), std::nullopt);
+  cluster_[1].say(wire::ListRefs{.tag = ++tag_, .job = wire::kDatasetJob, .has_gap = 1});
+  EXPECT_EQ(cluster_.finish(1, tag_, kTimeout / 4), ErrorCode::kNodeUnreachable);
+}
+
 TEST_F(OpenShare, CostsTheCatalogNoRequestForEachPut) {
   const std::uint64_t before = publications();
   const Time start = cluster_.now();
