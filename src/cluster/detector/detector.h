@@ -123,6 +123,8 @@ class Detector {
   // This node is overloaded, and nothing speaks against that one. Optional questions to it are to
   // be left out, and its slowness is no reason to look elsewhere.
   bool presumes_alive(PeerId node) const;
+  // The same, unless its kernel is silent too. That takes a look at the socket.
+  bool excuses_delay_of(PeerId node) const { return presumes_alive(node) && !has_bad_path(node); }
   // For how many ticks a proof has been overdue.
   Ticks overdue(const Watch& watch) const { return overdue(watch.record_); }
   Ticks overdue(PeerId node) const { return overdue(known(node).record); }

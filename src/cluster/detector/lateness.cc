@@ -31,7 +31,7 @@ Lateness::Watch::Watch(Lateness& lateness, PeerId peer) : lateness_(lateness), p
     lateness.next_look_ = now + (lateness.period_ = lateness.look_every());
 }
 
-// Observers find a starved member silent although it runs.
+// Observers suspect a starved member although it runs. One that is down is pinged no longer.
 bool Lateness::is_silent(PeerId peer) const {
   if (peer == kSelf) return false;
   const auto found = awaited_.find(peer);
@@ -41,7 +41,7 @@ bool Lateness::is_silent(PeerId peer) const {
   if (known == nullptr || (!known->is_absent() && !known->is_suspect())) return false;
   if (known->state() == membership::State::kGone) return detector_.is_absent(peer);
   return detector_.answered_at(peer) < context_.now - patience() &&
-         !roster_.membership().says_it_is_slow(peers_.address(peer));
+         (known->is_absent() || !roster_.membership().says_it_is_slow(peers_.address(peer)));
 }
 
 bool Lateness::is_late(PeerId peer) const {
@@ -140,8 +140,10 @@ std::vector<PeerId> Lateness::look(std::uint64_t moved_bytes) {
   const Time forgotten = context_.now - context_.settings.timeout;
   std::erase_if(awaited_, [&](const auto& entry) {
     const Awaited& awaited = entry.second;
-    return awaited.watches == 0 && (!awaited.is_silent || awaited.since < forgotten);
+    const bool is_remembered = awaited.is_silent || awaited.is_doubted;
+    return awaited.watches == 0 && (!is_remembered || awaited.since < forgotten);
   });
+  if (doubted_at_ < forgotten) doubt_a_quiet_rack();
   std::vector<PeerId> late;
   std::size_t pings_left = kMostPingsInLook;
   auto next = awaited_.upper_bound(resume_from_);
@@ -155,6 +157,29 @@ std::vector<PeerId> Lateness::look(std::uint64_t moved_bytes) {
   return late;
 }
 
+// On a cluster that is merely busy, the quiet peers are of all racks.
+void Lateness::doubt_a_quiet_rack() {
+  const Duration quiet = (patience() / 4) - period_;
+  std::vector<wire::Rack> racks;
+  for (const auto& [peer, awaited] : awaited_) {
+    const bool is_quiet = awaited.is_pinged && awaited.unanswered_for >= quiet &&
+                          detector_.answered_at(peer) < awaited.since;
+    if (is_quiet && awaited.watches > 0 && is_known(peer) && !detector_.is_absent(peer))
+      racks.push_back(member(peer)->record.rack);
+  }
+  if (racks.size() < 2) return;
+  std::ranges::sort(racks);
+  const wire::Rack rack = racks[racks.size() / 2];
+  if (rack == wire::Rack{} || 2 * std::ranges::count(racks, rack) <= std::ssize(racks)) return;
+  doubted_at_ = context_.now;
+  for (const wire::RosterEntry& entry : roster_.ring().members()) {
+    if (entry.rack != rack || entry.health != wire::Health::kUp) continue;
+    const PeerId peer = peers_.id_of(entry.address);
+    if (peer == kSelf) continue;
+    awaited_.try_emplace(peer, Awaited{.since = context_.now}).first->second.is_doubted = true;
+  }
+}
+
 // A ping is repeated, since it may have been lost with its connection.
 void Lateness::review(PeerId peer, Awaited& awaited, Duration lived, std::size_t& pings_left) {
   const Time answered_at = detector_.answered_at(peer);
@@ -163,7 +188,7 @@ void Lateness::review(PeerId peer, Awaited& awaited, Duration lived, std::size_t
       answered_at > awaited.since && awaited.timed_at <= context_.now - slow_pong(usual_delay());
   if (answered_at > awaited.since) {
     awaited.since = answered_at;
-    awaited.is_pinged = awaited.is_silent = false;
+    awaited.is_pinged = awaited.is_silent = awaited.is_doubted = false;
     awaited.unanswered_for = {};
   }
   ++awaited.looks;
@@ -191,6 +216,7 @@ void Lateness::review(PeerId peer, Awaited& awaited, Duration lived, std::size_t
   } else {
     must_ping = is_queued || quiet_for >= lived;
     if (is_presumed) must_ping = quiet_for >= limit / 2 || (quiet_for >= lived && is_cut());
+    must_ping = must_ping || awaited.is_doubted;
   }
   if ((!must_ping && (is_presumed || !needs_timing(awaited))) || pings_left == 0) return;
   --pings_left;

@@ -6,6 +6,9 @@
 // not feed itself. A peer is *stalled* if its pongs keep coming slowly while this node's own link,
 // which has lately carried far more, stands idle. A peer is *slow* for a while once a forwarded
 // copy or a read has gone elsewhere rather than wait for it. Then it comes last for both.
+//
+// A writer's every call would meet further members of a silent rack, and wait for each anew. So
+// once two members of one rack keep it waiting, it pings the rest of that rack.
 #pragma once
 
 #include <array>
@@ -63,6 +66,7 @@ class Lateness {
     bool is_pinged = false;
     Duration unanswered_for{};  // Only the time that this node has lived through.
     bool is_silent = false;
+    bool is_doubted = false;  // For its rack, until it answers.
     int looks = 0;
     int slow_pongs = 0;      // In a row.
     Time timed_at = kNever;  // When the open ping left, whatever else it has answered since.
@@ -96,6 +100,7 @@ class Lateness {
   Duration usual_delay() const;
   void note_traffic(std::uint64_t moved_bytes);
   bool needs_timing(const Awaited& awaited) const;
+  void doubt_a_quiet_rack();
   void review(PeerId peer, Awaited& awaited, Duration lived, std::size_t& pings_left);
 
   const Context& context_;
@@ -106,6 +111,7 @@ class Lateness {
   Time next_look_ = kNever;
   Duration period_{};  // Before that look.
   PeerId resume_from_ = kSelf;
+  Time doubted_at_ = Time::min();
   Delay own_delay_;
   std::array<Delay, 2> longest_;   // Of two different peers.
   std::uint64_t moved_bytes_ = 0;  // By the last look.

@@ -154,7 +154,7 @@ void Fetcher::audit(const ObjectId& id, std::uint32_t block) {
 bool Fetcher::is_healthy(PeerId peer) const {
   return peer != kSelf && !detector_.is_suspect(peer) && !detector_.is_unreachable(peer) &&
          !detector_.is_absent(peer) &&
-         (!receiver_.is_stalled(peer) || detector_.presumes_alive(peer));
+         (!receiver_.is_stalled(peer) || detector_.excuses_delay_of(peer));
 }
 
 // The copies of a life that is gone have moved, and the steward knows where. Its address is asked
@@ -168,8 +168,9 @@ bool Fetcher::has_left(const Fetch& fetch, PeerId peer) const {
 // delay is worth acting on only if another holder is known.
 bool Fetcher::is_healthy_for(const Fetch& fetch, PeerId peer) const {
   const Swarm* swarm = fetch.ref.has_second() ? fetch.swarm() : nullptr;
-  return is_healthy(peer) && (swarm == nullptr || detector_.presumes_alive(peer) ||
-                              !swarm->has_awaited(peer, context_.now - kAnswerWithin));
+  return is_healthy(peer) &&
+         (swarm == nullptr || !swarm->has_awaited(peer, context_.now - kAnswerWithin) ||
+          detector_.excuses_delay_of(peer));
 }
 
 bool Fetcher::is_well(PeerId peer) const {

@@ -68,7 +68,7 @@ void Fetcher::lose_holder(Fetch& fetch) {
 
 void Fetcher::on_slow(PeerId peer) {
   Holder* holder = find_stable(holders_, peer);
-  if (holder == nullptr || detector_.presumes_alive(peer)) return;
+  if (holder == nullptr || detector_.excuses_delay_of(peer)) return;
   for (Run& run : holder->runs) split_troubled(run, {});
   for_each_member(holder->polled, [&](Fetch& fetch) {
     if (is_fed_by_others(fetch)) return;

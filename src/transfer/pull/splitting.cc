@@ -161,7 +161,7 @@ void Fetcher::split_unanswered() {
     const auto has_waited = [&](const Parcel* parcel) {
       return parcel->swarm() != nullptr && parcel->swarm()->has_awaited(run.peer(), asked_by);
     };
-    if (!detector_.presumes_alive(run.peer()) && std::ranges::any_of(run.parcels(), has_waited)) {
+    if (std::ranges::any_of(run.parcels(), has_waited) && !detector_.excuses_delay_of(run.peer())) {
       split_troubled(run, {});
     }
   }
