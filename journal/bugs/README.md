@@ -107,6 +107,9 @@ These have no fix, and are in the [failure model](../../docs/guarantees.md#failu
 - [A node waited for ever for an address that DNS had dropped](members-waited-for-a-dropped-address.md)
 
 ### Jobs and frees
+- [A scatter failed in a wave, because a repeated offer was not forwarded](jobs-repeated-offer-was-not-forwarded.md)
+- [A second free took the share of a node that was never admitted for another cluster's](jobs-unadmitted-founder-was-foreign.md)
+- [A list's later part gave a silent catalog a new timeout](jobs-later-part-of-a-list-waited-anew.md)
 - [A scatter raised for a late home that it had already passed over](jobs-scatter-had-one-last-resort.md)
 - [A get raised `ObjectLost` after the last holder was back from retirement](jobs-list-was-older-than-a-member.md)
 - [A free of another cluster's ref returns, and frees nothing](jobs-free-of-another-clusters-ref.md)

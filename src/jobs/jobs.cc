@@ -19,12 +19,15 @@ Jobs::Jobs(Core& core, WorkerTools& tools)
 }
 
 // A put whose node dies may leave forwarded objects behind, so their job must be one that can end.
+bool Jobs::is_forwarded(OwnerId id) const {
+  const Share* share = cluster_.shares.find(id);
+  return share != nullptr && copies_of(id) > 1 && wire::is_made_by_worker(share->job.id);
+}
+
 bool Jobs::may_forward(std::span<const Ref> refs) const {
   const OwnerId id = refs.front().id.owner;
-  const Share* share = refs.front().is_of_job() ? cluster_.shares.find(id) : nullptr;
   const auto is_of_share = [id](const Ref& ref) { return ref.is_of_job() && ref.id.owner == id; };
-  return share != nullptr && copies_of(id) > 1 && wire::is_made_by_worker(share->job.id) &&
-         std::ranges::all_of(refs, is_of_share);
+  return std::ranges::all_of(refs, is_of_share) && is_forwarded(id);
 }
 
 bool Jobs::record(std::span<const Ref> refs) {
@@ -239,6 +242,12 @@ void Jobs::on_reset(PeerId node, Cause cause) {
   cluster_.on_reset(node);
   cluster_.shares.on_reset();
   forwarder_.on_reset(node);
+  // Those offers will be repeated, and a home forwards nothing without what went ahead of them.
+  for (const OwnerId id : cluster_.tools.transfer.pushes().scattering_to(node)) {
+    if (!is_forwarded(id)) continue;
+    cluster_.shares.describe_to(node, id);
+    cluster_.peers.send_with_next(node, publisher_.term_of(id));
+  }
   if (cluster_.shares.all().empty() && calls_.empty()) return;
   if (cause != Cause::kReset) cluster_.shares.set_unreachable(node, true);
   reports_.on_reset(node, cause);

@@ -84,6 +84,7 @@ class Jobs {
   Time deadline() const;
 
  private:
+  bool is_forwarded(OwnerId id) const;
   bool on_job_message(PeerId from, const wire::Message& message);
   std::optional<bool> on_steward_message(PeerId link, const wire::Message& message);
   template <class Answer>

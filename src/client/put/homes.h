@@ -11,6 +11,7 @@
 
 #include "base/containers.h"
 #include "base/units.h"
+#include "client/put/new_objects.h"
 #include "client/put/sources.h"
 
 namespace plasmid {
@@ -39,6 +40,13 @@ class Homes {
     failed_.try_emplace(home, error);
     if (is_passed_over) passed_over_.insert(home);
     ++failures_;
+  }
+  // True if the call should begin again, since it still has the bytes that a home has lost.
+  bool note_losses(const Replicator& replicator) {
+    for (const auto& [failure, error] : replicator.lost_homes()) {
+      if (failure.is_silence()) give_up_on(failure.node, error, true);
+    }
+    return !replicator.lost_homes().empty();
   }
   void note_full(const Address& home, std::uint64_t too_large, const Error& error) {
     std::uint64_t& least = full_.try_emplace(home, UINT64_MAX, error).first->second.first;

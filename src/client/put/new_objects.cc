@@ -282,8 +282,12 @@ void Replicator::settle_oldest() {
       if (failure.cause == Cause::kTooFewNodes || failure.cause == Cause::kNoRoom) {
         stopped_ = error;
       }
-      if (failure.cause == Cause::kNoCopy && failure.code == ErrorCode::kNodeUnreachable)
-        has_lost_any_ = true;
+      const bool is_of_home = failure.node == object->home && failure.node != session_.address();
+      if (object->is_of_job() && failure.code == ErrorCode::kNodeUnreachable &&
+          (failure.cause == Cause::kNoCopy || (is_of_home && failure.is_silence())) &&
+          (lost_homes_.empty() || lost_homes_.back().failure.node != failure.node)) {
+        lost_homes_.push_back({failure, error});
+      }
       undo(object, error);
     } else if (object->is_of_job() && failure.node != Address{}) {
       object->set_second(failure.node);

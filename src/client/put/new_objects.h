@@ -122,8 +122,13 @@ class Replicator {
   // Gives the call that settle_oldest() would wait for, or null when all is done.
   Call* ask_for_more();
   void settle_oldest();
-  // A home has lost an object that it had stored, as by a restart. The caller could send it again.
-  bool has_lost_any() const { return has_lost_any_; }
+
+  // It had the only copy of a job's object, and has lost it, as by a restart, or fallen silent.
+  struct LostHome {
+    Failure failure;
+    Error error;
+  };
+  std::span<const LostHome> lost_homes() const { return lost_homes_; }
 
  private:
   struct Batch {
@@ -143,8 +148,8 @@ class Replicator {
   Deadline& deadline_;
   std::deque<Batch> asked_;
   std::vector<ObjectId> failed_;
+  std::vector<LostHome> lost_homes_;
   std::optional<Error> stopped_;
-  bool has_lost_any_ = false;
 };
 
 // Runs a Replicator to its end.

@@ -123,8 +123,7 @@ class BatchWriter {
       if (must_start_again_) break;
       if (must_pause_for(*oldest)) return false;
       replicator_->settle_oldest();
-      must_start_again_ =
-          attempts_ < kMostAttempts && saving_.is_in_job() && replicator_->has_lost_any();
+      must_start_again_ = attempts_ < kMostAttempts && homes_.note_losses(*replicator_);
       if (must_start_again_) break;
     }
     return true;

@@ -29,6 +29,16 @@ bool PushQueues::is_reason_to_pass_over(const PushOrder& order, const PushOrder:
          (why.is_silence() || why.cause == Cause::kDraining);
 }
 
+std::vector<OwnerId> PushQueues::scattering_to(PeerId peer) const {
+  std::vector<OwnerId> owners;
+  const Destination* to = find_stable(destinations_, peer);
+  if (to == nullptr) return owners;
+  for (const Queue& queue : to->queues) {
+    if (queue.key.keep == wire::Keep::kScattered) owners.push_back(queue.key.owner);
+  }
+  return owners;
+}
+
 void PushQueues::on_late(PeerId peer) {
   Destination* to = find_stable(destinations_, peer);
   if (to == nullptr) return;

@@ -132,6 +132,8 @@ class PushQueues {
   bool is_destination(PeerId peer) const {
     return find_queue(peer, wire::QueueId::kPushes) != nullptr;
   }
+  // The owners whose scatters are on their way there.
+  std::vector<OwnerId> scattering_to(PeerId peer) const;
   std::size_t queued() const { return queued_; }
   // When an object of a worker's push to that node last arrived or failed, if more is queued for
   // it. Scatters and repairs do not count.

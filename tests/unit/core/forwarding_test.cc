@@ -95,6 +95,18 @@ TEST_F(Forwarding, AScatterHearsOnlyFromItsHome) {
   EXPECT_EQ(sent(wire::Commit::kKind) + sent(wire::Holdings::kKind), 0U);
 }
 
+TEST_F(Forwarding, AHomeForwardsAnOfferThatIsRepeatedAfterAReset) {
+  begin(5);
+  cluster_->is_stalled = [](int from, int to) { return from == kFounder && to == kHome; };
+  const Ref ref = seal(kHome);
+  cluster_->settle();
+  cluster_->reset_link(kFounder, kHome);
+  cluster_->is_stalled = {};
+  const int second = finish(ref);
+  EXPECT_EQ(holders_of(ref), (std::set{kHome, second}));
+  EXPECT_EQ(sent(wire::Commit::kKind), 0U);
+}
+
 TEST_F(Forwarding, APutOfThreeCopiesUsesThreeRacksAndNoCommit) {
   begin(9, 3, 3);
   for (const int home : {kFounder, kHome}) {
