@@ -132,14 +132,21 @@ void Roll::end_call() {
   silent_ = awaited_;
 }
 
-std::vector<PeerId> Roll::unheard(bool is_for_verdict) const {
+std::vector<PeerId> Roll::unheard(std::span<const std::uint64_t> numbers,
+                                  bool is_for_verdict) const {
   std::vector<PeerId> nodes(unrecorded_.begin(), unrecorded_.end());
   std::ranges::copy(provisional_ | std::views::take(kMostNamed), std::back_inserter(nodes));
   const bool is_busy = is_calling_ || is_counting();
   if (is_busy && !is_for_verdict) return nodes;
-  const auto was_silent = [&](PeerId node) {
-    return !is_busy || members_.at(node).answered_call < ended_call_;
-  };
+  // One that has answered these objects' own call has spoken for them, whatever it has missed
+  // since.
+  std::uint64_t needed = 0;
+  for (const std::uint64_t number : numbers) {
+    const auto call = sought_.find(number);
+    needed = std::max(needed, call != sought_.end() ? call->second : UINT64_MAX);
+  }
+  if (is_busy) needed = std::min(needed, ended_call_);
+  const auto was_silent = [&](PeerId node) { return members_.at(node).answered_call < needed; };
   std::ranges::copy(awaited_ | std::views::filter(was_silent) | std::views::take(kMostNamed),
                     std::back_inserter(nodes));
   // Just after a heal, the reader may reach a member that the view still has down, or has had back

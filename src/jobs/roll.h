@@ -48,9 +48,9 @@ class Roll {
   void unsettle() { unsettled_in_ = call_; }
   Address first_awaited() const;
   bool is_founder() const { return is_founder_; }
-  // Some of the members that may have copies of which this steward has no record. A verdict
-  // needs them even during another object's call.
-  std::vector<PeerId> unheard(bool is_for_verdict) const;
+  // Some of the members that may have copies of these objects, of which this steward has no
+  // record. A verdict needs them even during another object's call.
+  std::vector<PeerId> unheard(std::span<const std::uint64_t> numbers, bool is_for_verdict) const;
   // A node there has just drained and ended. It may have left its copies to a node that this one
   // has yet to hear of.
   bool has_just_left(const Address& node) const;

@@ -237,7 +237,8 @@ void Steward::on_lookup(const wire::In<wire::Lookup>& lookup) {
       missing.push_back(number);
     }
   }
-  for (const PeerId node : missing.empty() ? std::vector<PeerId>() : roll_.unheard(has_verdict)) {
+  for (const PeerId node :
+       missing.empty() ? std::vector<PeerId>() : roll_.unheard(missing, has_verdict)) {
     wire::append(said_, wire::Found{lookup.route, cluster_.peers.address(node), 1}, missing);
   }
   wire::append(said_, wire::Listed{lookup.route, lookup.tag}, listings);

@@ -123,8 +123,7 @@ bool Lookout::ask_beyond_home(Item& item, const Ref& ref) {
   const PeerId second = tools_.transfer.fetcher().second_holder_of(ref);
   watchlist_.probe(second);
   if (!is_silent(second)) return ask(item, {second});
-  leave_to_search(item.index);
-  return false;
+  return leave_to_search(item, ref);
 }
 
 bool Lookout::follow_up(Item& item, const Ref& ref) {
@@ -138,7 +137,7 @@ bool Lookout::follow_up(Item& item, const Ref& ref) {
   } else if (item.holds == wire::Holds::kWhole) {
     if (!notes_.empty()) notes_[item.index] = {};
   } else if (item.is_beyond_home) {
-    leave_to_search(item.index);
+    return leave_to_search(item, ref);
   } else {
     return ask_beyond_home(item, ref);
   }
@@ -152,10 +151,14 @@ bool Lookout::wait_on(Item& item) {
   return ask_beyond_home(item, *ref);
 }
 
-// The objects take turns, if there are more than places.
-void Lookout::leave_to_search(std::size_t index) {
+// The objects take turns, if there are more than places. The steward is asked already, so that
+// they share a roll call, and no later slice waits for one of its own.
+bool Lookout::leave_to_search(Item& item, const Ref& ref) {
+  const std::size_t index = item.index;
   if (index >= searches_from_ && index < searches_until_ && !objects_.search_for(index))
     searches_until_ = index;
+  const PeerId steward = tools_.transfer.roster().shares().steward_of(ref);
+  return !is_silent(steward) && may_ask(steward) && ask(item, {steward, ref.id.owner});
 }
 
 // An object may have moved to its home between that home's denial and the owner's list. So a denial
@@ -166,6 +169,7 @@ void Lookout::take_list(Item& item, const Ref& ref) {
   item.named.erase(kSelf);
   is_denied ? void(item.named.erase(home)) : void(item.named.insert(home));
   for (const PeerId holder : item.named) watchlist_.probe(holder);
+  if (ref.is_of_job()) return;
   if (item.listing->is_complete == 0) item.named = {kSelf};  // Which never fails.
   const Note before = note_on(item.index);
   const std::uint16_t holders = number_of(item.named);

@@ -68,12 +68,12 @@ class Lookout final : private Deferred {
   void look_at(std::size_t index, const Ref& ref);
   bool is_silent(PeerId peer) const;
   bool may_ask(PeerId peer) const;
-  // These four are false unless the item now has a question open.
+  // These five are false unless the item now has a question open.
   bool ask(Item& item, const Party& party);
   bool ask_beyond_home(Item& item, const Ref& ref);
   bool follow_up(Item& item, const Ref& ref);
   bool wait_on(Item& item);
-  void leave_to_search(std::size_t index);
+  bool leave_to_search(Item& item, const Ref& ref);
   void take_list(Item& item, const Ref& ref);
   std::uint16_t number_of(const Inquiry::Nodes& nodes);
   void look_up(Holders& holders) const;
