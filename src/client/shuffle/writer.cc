@@ -156,6 +156,7 @@ class Attempt {
   Attempt(Client& client, const Client::State& state, Shuffle shuffle, std::uint32_t producer)
       : client_(client),
         capacity_(state.latest()->capacity()),
+        timeout_(state.latest()->timeout()),
         shuffle_(std::move(shuffle)),
         producer_(producer),
         placer_(state, shuffle_, producer) {}
@@ -191,6 +192,7 @@ class Attempt {
 
   Client& client_;
   const std::uint64_t capacity_;
+  const Duration timeout_;
   const Shuffle shuffle_;
   const std::uint32_t producer_;
   Placer placer_;
@@ -237,10 +239,14 @@ Result<> Attempt::save(const std::deque<Pack>& packs, Steps& steps) {
     }
     if (unsaved.empty()) return {};
     const std::vector<Address> homes = placer_.place(unsaved);
+    const Time began = os::now();
     const auto made =
         client_.scatter_joined(objects, homes, {.wait = steps.wait(), .job = shuffle_.job});
-    const auto is_of_node = [](const Error& error) {
-      return error.code == ErrorCode::kStoreFull || error.code == ErrorCode::kNodeUnreachable;
+    // The scatter passes over silent homes itself. Any other silence has had its one timeout.
+    const bool was_brief = os::now() - began < timeout_ / 2;
+    const auto is_of_node = [&](const Error& error) {
+      return error.code == ErrorCode::kStoreFull ||
+             (error.code == ErrorCode::kNodeUnreachable && was_brief);
     };
     const Error* error = nullptr;
     for (std::size_t i = 0; i < made.size(); ++i) {

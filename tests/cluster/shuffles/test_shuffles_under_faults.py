@@ -10,7 +10,7 @@ from dataclasses import dataclass, field
 import pytest
 
 import plasmid
-from faults import TIMEOUT
+from faults import TIMEOUT, raises_in_time
 from support import KIB, PATIENCE_SECONDS, in_parallel, wait_until, wait_until_empty
 
 NODES, PRODUCERS, PARTITIONS, ROUNDS = 5, 6, 7, 8
@@ -136,3 +136,12 @@ def test_every_reader_sees_one_attempt_of_each_producer_under_faults(start_clust
     stores = [cluster.connect(index) for index in range(NODES)]
     wait_until(lambda: all(len(store.nodes()) == NODES for store in stores), "all nodes are up")
     wait_until_empty(*stores)
+
+
+def test_a_writer_waits_one_timeout_for_its_own_node(start_testbed):
+    testbed = start_testbed(4)
+    store = testbed.connect(0)
+    shuffle = store.shuffle(store.job("j"), "s", 1, 1)
+    testbed.strike(0, "frozen")
+    with raises_in_time(plasmid.NodeUnreachable, testbed):
+        store.write_shuffle(shuffle, 0, [(0, b"piece")])
