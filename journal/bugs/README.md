@@ -107,6 +107,8 @@ These have no fix, and are in the [failure model](../../docs/guarantees.md#failu
 - [A node waited for ever for an address that DNS had dropped](members-waited-for-a-dropped-address.md)
 
 ### Jobs and frees
+- [A gather's later slices each began a search of their own](jobs-later-slices-searched-anew.md)
+- [A shuffle's writer waited four times for its own node](shuffles-writer-waited-four-timeouts.md)
 - [A scatter failed in a wave, because a repeated offer was not forwarded](jobs-repeated-offer-was-not-forwarded.md)
 - [A second free took the share of a node that was never admitted for another cluster's](jobs-unadmitted-founder-was-foreign.md)
 - [A list's later part gave a silent catalog a new timeout](jobs-later-part-of-a-list-waited-anew.md)

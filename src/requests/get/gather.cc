@@ -173,13 +173,18 @@ void Gather::tick() {
 
 // Of the targets that are about to get a slice. True if any has failed.
 bool Gather::fail_the_lost(std::size_t count) {
-  if (!lookout_ || !lookout_->may_have_verdicts() || claim_) return false;
+  const bool has_verdicts = lookout_ && lookout_->may_have_verdicts();
+  if ((!has_verdicts && lost_.empty()) || claim_) return false;
   constexpr std::size_t kVerdictsForRead = 8;
   pace_.count_reads(count / kVerdictsForRead);
   std::size_t lost = 0;
   for (std::size_t index = opened_; index < opened_ + count; ++index) {
     if (upcoming(index) == nullptr) continue;
-    targets_[index].failure = lookout_->verdict_on(index);
+    if (const Failure* earlier = find_in(lost_, targets_[index].ref.id)) {
+      targets_[index].failure = *earlier;
+    } else if (has_verdicts) {
+      targets_[index].failure = lookout_->verdict_on(index);
+    }
     if (targets_[index].failure) ++lost;
   }
   context_.errors.failed_reads += lost;
@@ -260,6 +265,11 @@ void Gather::watch(std::span<const ReadTarget> targets) {
 void Gather::on_settled(ReadTarget& target, bool has_garbage) {
   target.is_checked = target.is_checked && marks_checked_;
   has_failures_ = has_failures_ || target.failure;
+  constexpr std::size_t kMostRemembered = 256;
+  if (target.failure.code == ErrorCode::kObjectLost && target.ref.is_of_job() && opened_ < size_ &&
+      lost_.size() < kMostRemembered) {
+    lost_.emplace(target.ref.id, target.failure);
+  }
   if (has_garbage || stage_ == Stage::kInLine) enlist(worker_.tools().deferred, *this);
   count_settled();
 }

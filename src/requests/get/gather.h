@@ -102,6 +102,8 @@ class Gather final : public Request,
   std::optional<Watchlist> watchlist_;
   std::unique_ptr<Lookout> lookout_;  // Once the call has stood still for a tick, or met a failure.
   bool has_failures_ = false;
+  // The Lookout has no verdicts on jobs' objects, and one that is named again needs no new search.
+  Map<ObjectId, Failure> lost_;
   std::size_t opened_at_tick_ = 0;
   wire::BacklogShare for_reply_;
   Views::Booking for_views_{worker_.views()};

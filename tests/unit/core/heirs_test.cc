@@ -52,6 +52,23 @@ TEST_F(Heirs, AnUnknownObjectIsNeverTakenForFreed) {
   EXPECT_EQ(look_up(5).fate, wire::Fate::kFreed);
 }
 
+TEST_F(Heirs, NameNoMemberThatFellSilentAfterItHadAnsweredTheObjectsCall) {
+  const auto look_and_answer = [this](std::uint64_t number, const std::vector<int>& members) {
+    for (Ticks tick = 0; tick < 2 * kAskAfter; ++tick, pass(1)) {
+      look_up(number);
+      for (const int member : members) answer_roll_calls(member, {});
+    }
+  };
+  const auto names_any = [this](std::uint64_t number) {
+    EXPECT_TRUE(look_up(number).is_complete);
+    return !take<wire::Found>(sent_to(9)).empty();
+  };
+  look_and_answer(5, {1, 2});
+  look_and_answer(6, {1});
+  EXPECT_TRUE(names_any(6));
+  EXPECT_FALSE(names_any(5));
+}
+
 TEST_F(Heirs, SetNoTimerWhileTheirObjectsHaveAllTheirCopies) {
   hear(1, encoded(wire::Holdings{share_, 1, 1, wire::kNoTerm, 0, 0, 0}, {}));
   for (Ticks tick = 0; tick < 3 * kAskAfter; ++tick, pass(1)) {

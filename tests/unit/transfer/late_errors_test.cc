@@ -71,6 +71,50 @@ TEST_F(LateErrors, AStreamHearsInTimeThatAHomeFarDownItsListHasNothing) {
   EXPECT_THAT(failed_, ElementsAre(60'000));
 }
 
+// A job's object fills all the heap's places for reads, and further entries wait for a slice. Node
+// 1 is the steward, and node 2 the home, which has nothing.
+class LaterSlice : public CoreFixture {
+ protected:
+  void gather_with_last(std::uint64_t number) {
+    core_.set_roster({node(0), node(1), node(2)});
+    Ref ref{{OwnerId{0x4201}, 1}, 1, 0, node(1), node(2), RefKind::kOfJob};
+    gauge_.reading.spare = 32 * kMiB;
+    pass(1);
+    std::vector<Ref> refs(Settings{}.reads_in_slice, ref);
+    ref.id.number = number;
+    refs.push_back(ref);
+    hear_worker(encoded(wire::Get{1}, refs));
+  }
+
+  // The steward's lists are never complete.
+  void pass_with_answers(Ticks ticks) {
+    for (Ticks step = 0; step < 16 * ticks; ++step) {
+      pass_time(tick_length(kTimeout) / 16);
+      answer_pings(1);
+      answer_as_holder(2, Holds::kNothing);
+      for (const auto& lookup : take<wire::Lookup>(sent_to(1))) {
+        for (const wire::Sought& sought : lookup.items) sought_.insert(sought.number);
+        hear(1, encoded(wire::Listed{lookup.route, lookup.tag},
+                        Items<wire::Listed>(lookup.items.size(), {wire::Fate::kLive, 0})));
+      }
+    }
+  }
+
+  std::set<std::uint64_t> sought_;
+};
+
+TEST_F(LaterSlice, HasItsStewardAskedBeforeItOpens) {
+  gather_with_last(2);
+  pass_with_answers(kTicksPerTimeout / 2);
+  EXPECT_THAT(sought_, ElementsAre(1, 2));
+}
+
+TEST_F(LaterSlice, SearchesNoMoreForWhatItsCallHasLost) {
+  gather_with_last(1);
+  pass_with_answers(kTicksPerTimeout + 2);
+  EXPECT_EQ(take_error(), ErrorCode::kObjectLost);
+}
+
 TEST_F(LateErrors, AStreamAsksAHomeAgainAfterItsLinkHasBroken) {
   add(60'000, 4 * kKiB, 2);
   add(1, 1, 3);
