@@ -7,7 +7,7 @@ A later fix may have removed some. The confirmed bugs are the [known issues](../
 | What | Evidence |
 |---|---|
 | One wave in six on 600 nodes failed four tasks. One error was a false `ObjectLost`, and the others were not kept | [Separate machines](../real-machines.md) |
-| A node evicted cached copies whose owner was paused and whose home was frozen, when a stopping node offered it a last copy | `test_a_stopping_node_costs_a_paused_worker_no_possible_last_copy` failed once at 2c9bd638 on overloaded cores, and passed eight times after. Not traced, and [not seen again in 820 runs](#the-evicted-cache) |
+| A node evicted cached copies whose owner was paused and whose home was frozen, when a stopping node offered it a last copy | `test_a_stopping_node_costs_a_paused_worker_no_possible_last_copy` failed once at 2c9bd638 on overloaded cores, and passed eight times after. Its cause is unknown. [Neither 820 runs nor about 4,000 forced orders](#the-evicted-cache) show a way to it |
 | `locations` gave no holder, and no error, for a job's object just after its only holder had thawed | `test_locations_raises_only_for_the_objects_that_a_paused_node_may_have` failed once at 892eef05. [Fixed](../bugs/jobs-locations-was-empty-after-a-thaw.md) |
 | Freed objects were listed nine times, and one was served | An independent tester's run with a rack's outage. [Its likely cause is gone](../bugs/jobs-free-dies-with-its-recorders.md), and a test plays that outage |
 | A namesake may replace a member's connection, and deny that member's copies | By reading. [Fixed](../bugs/node-namesake-denies-a-copy.md) |
@@ -30,7 +30,7 @@ A later fix may have removed some. The confirmed bugs are the [known issues](../
 | Storms of resets gave false errors on starved hosts | The promise check, seeds 5201 and 5505 |
 | A scatter failed within 49 ms, just after its destination had restarted behind a cut | The promise check, `drains` 5907. Probably the check's fault |
 | Freed objects gave `ObjectLost` after most nodes had died | The promise check, `waves` 5503 and 5507. Probably the check's fault |
-| During rotating drains, a put with two copies raised "it no longer has a copy" | An independent tester, in 8 runs |
+| During rotating drains, a put with two copies raised "it no longer has a copy" | An independent tester, in 8 runs. A job's put now [begins again](../bugs/jobs-scatter-fails-for-a-restarted-home.md) after that failure. The runs were not repeated |
 | A job's first scatter failed for healthy destinations when one was silent | An independent tester, 3 times. Not in 160 later scatters beside a frozen or killed node, about 100 of them a job's |
 | 134 of 56,007 errors were late. Scatters took up to `1.64 T` under overlapping cuts | An independent tester's record |
 | Among 16 nodes or more, a cut of nearly `T/2` on a long path may fail calls | [By reasoning](../congestion.md) |
@@ -71,3 +71,18 @@ At 7203773b the test's first form, which did not wait for the worker to stop, pa
 | The owner's `HolderLost` lost a race with the offer | No such message is sent here, since the draining node makes the offers itself |
 
 What would give just that failure is a SIGCONT to both stopped processes, or the worker's death, from outside the test. Nothing shows that either happened. The test now prints the worker's state and the logs if it fails.
+
+### Forced orders
+Real runs rarely meet a narrow order, so the simulator now plays this test: `StoppingBesideCache`, in a third of the seeds of `last-copies`. The worker pauses before the SIGTERM, or from a quarter of a message's latency to `2 T` after it. The cache's node and the stopping one are paused or cut off up to three times meanwhile.
+
+| Code | Seeds of that kind | Seeds that evict a possible last copy |
+|---|---|---|
+| As it is | 12,000 | None |
+| With no word of a loss in the offers, as a planted bug | 600 | 33 |
+
+The script's first check wanted each copy to stay on its node, and two seeds failed that. In both the worker was still running, and had made primaries on other nodes, so the eviction was right. The real test has no such node.
+
+By reading, a doubt ends in only three ways: the owner's answer, another node's list, and the owner's end or orphanhood. In the test no other node can answer, since one is frozen and the other drains. An owner counts a home only after a probe that was sent after the question.
+That leaves the worker's death, as by the kernel on a machine that was short of memory. It cannot be shown any more. The gate's code has not changed since that failure.
+
+One other seed, 5000009348, failed. A node that had been cut off learnt of an owner's end from its next report, 75 ms before the check that all nodes are idle, and still had a tick due. Nothing was lost, and why that report came only after `5 T` is not traced.

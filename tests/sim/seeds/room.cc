@@ -138,10 +138,63 @@ class LastCopies : Script {
   }
 };
 
+// A worker's objects have their home on a node that pauses, and are cached on the worker's own. A
+// stopping node's last copies fit nowhere else. The worker pauses too, at any step of the inquiry,
+// and the other two nodes may stall meanwhile. No possible last copy gives way (6f).
+class StoppingBesideCache : Script {
+ public:
+  using Script::Script;
+
+  void play() {
+    run_.advance(3 * timeout_);
+    for (NodeId other = kStopping + 1; other < machines_.size(); ++other)
+      save(worker_on(other), tenths(9, other), 1);
+    JobRecord& job = worker_on(kStopping).jobs().make(1, true, [](JobRecord&) {});
+    await_answers();
+    workload_.remember(job);
+    save(worker_on(kStopping), tenths(6, kStopping), {.copies = 1, .job = &job});
+    Client& owner = worker_on(kCache);
+    const Objects cached = save(owner, tenths(6, kHome), 1);
+    cache_on(kCache, cached);
+    workload_.release_views();
+    run_.advance(dice_.spread(tick_, timeout_));
+    const auto any_wait = [this] { return dice_.spread(run_.scenario.latency / 4, 2 * timeout_); };
+    const Time end = run_.now() + (5 * timeout_);  // Before the shortest orphan time.
+    faults_.pause(kHome, 10 * timeout_);
+    run_.after(dice_.one_in(4) ? Duration() : any_wait(),
+               [&faults = faults_, &owner, length = 8 * timeout_] { faults.pause(owner, length); });
+    faults_.terminate(kStopping, {}, timeout_);
+    for (auto stalls = dice_.between(0, 3); stalls > 0; --stalls) {
+      run_.advance(any_wait() / 2);
+      silence(dice_.among({kCache, kStopping}), any_wait() / 2);
+    }
+    run_.advance(end - run_.now());
+    for (const Object* object : cached) {
+      const auto survives = [](const Presence& at) { return at.node != kHome && at.is_visible(); };
+      if (object->count_holders(survives) > 0) continue;
+      run_.violate("6f last copy", "a stop has evicted {}", short_name(object->ref.id));
+    }
+  }
+
+ private:
+  static constexpr NodeId kCache = 0;
+  static constexpr NodeId kHome = 1;
+  static constexpr NodeId kStopping = 2;
+
+  std::vector<Client::NewObject> tenths(std::uint64_t count, NodeId home) const {
+    return {run_.scenario.store_bytes * count / 10 / Layout(size_).footprint(), {size_, home}};
+  }
+
+  const std::uint64_t size_ =
+      round_up(dice_.spread(run_.scenario.store_bytes / 60, run_.scenario.store_bytes / 12), kPage);
+};
+
 }  // namespace
 
 void race_for_room(const Stage& stage) { Rivals(stage).play(); }
 
-void endanger_last_copies(const Stage& stage) { LastCopies(stage).play(); }
+void endanger_last_copies(const Stage& stage) {
+  stage.world.run.dice.one_in(3) ? StoppingBesideCache(stage).play() : LastCopies(stage).play();
+}
 
 }  // namespace plasmid::sim
