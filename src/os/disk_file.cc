@@ -12,6 +12,7 @@
 #include <array>
 #include <climits>
 #include <cstdlib>
+#include <deque>
 #include <filesystem>
 
 #include "base/check.h"
@@ -22,10 +23,28 @@ namespace plasmid::os {
 namespace {
 
 constexpr std::uint64_t kDirectBlock = 4 * kKiB;  // Direct reads are of whole ones, aligned.
-constexpr std::size_t kMostReads = 64;            // At the device at once.
-constexpr std::uint64_t kStagingBytes = 2 * kMiB;
+constexpr std::size_t kBatches = 8;               // At the device at once.
+constexpr std::size_t kReadsInBatch = 16;
+constexpr std::uint64_t kBytesInBatch = 512 * kKiB;
+constexpr std::uint64_t kUnderWay = std::uint64_t{1} << 63;
 
 }  // namespace
+
+// A read that hangs cannot be taken back, so it goes into a buffer, and never into the store.
+struct DiskFile::Batch {
+  struct Part {
+    std::size_t read;
+    std::uint64_t skipped;
+    MutableBytes place;
+  };
+
+  Bytes buffer;
+  std::uint64_t series = 0;
+  bool is_last = false;  // Of its Read.
+  // Each one's `aio_data` is kUnderWay, the bytes that were read, or the negative of an error.
+  std::vector<iocb> reads{};
+  std::vector<Part> parts{};
+};
 
 Fd open_nameless_file(const std::string& directory) {
   std::error_code ignored;  // Opening the file gives the better error.
@@ -51,7 +70,7 @@ bool is_in_memory(int file) {
 
 DiskFile::DiskFile(Fd file, MutableBytes memory) : file_(std::move(file)), memory_(memory) {
   posix_fadvise(file_.get(), 0, 0, POSIX_FADV_RANDOM);
-  if (syscall(SYS_io_setup, kMostReads, &reads_) != 0) reads_ = 0;
+  if (syscall(SYS_io_setup, kBatches * kReadsInBatch, &reads_) != 0) reads_ = 0;
 }
 
 DiskFile::~DiskFile() {
@@ -101,30 +120,47 @@ bool DiskFile::write_from(MutableBytes memory, Spans spans) {
 
 // The page cache would cost more than the device does. Some file systems insist on it, or on larger
 // blocks.
-bool DiskFile::read(Spans spans, std::uint64_t series) {
-  if (staging_.bytes().empty()) staging_ = Mapping::scratch(kStagingBytes).value_or(Mapping());
-  const bool is_direct = may_be_direct_ && fcntl(file_.get(), F_SETFL, O_DIRECT) == 0;
-  bool has_read = !staging_.bytes().empty();
-  Spans left = spans;
-  for (std::uint64_t done = 0; has_read && !left.empty();) has_read = read_some(left, done, series);
-  is_direct ? void(fcntl(file_.get(), F_SETFL, 0)) : drop_cached();
-  may_be_direct_ = is_direct && (has_read || errno != EINVAL);
-  return is_direct && !may_be_direct_ ? read(spans, series) : has_read;
+void DiskFile::read(const std::function<std::optional<Read>()>& next,
+                    const std::function<void(bool)>& done) {
+  std::optional<Read> read = next();
+  if (!read) return;
+  if (staging_.bytes().empty())
+    staging_ = Mapping::scratch(kBatches * kBytesInBatch).value_or(Mapping());
+  if (staging_.bytes().empty()) return done(false);
+  may_be_direct_ = may_be_direct_ && fcntl(file_.get(), F_SETFL, O_DIRECT) == 0;
+  std::deque<Batch> batches;
+  Spans left = read->spans;
+  std::uint64_t begun = 0;  // So much of the first span.
+  int error = 0;
+  for (std::size_t count = 0; read || !batches.empty();) {
+    // Other reads end before they are submitted, so a second batch would only delay the first.
+    if (read && batches.size() < (may_be_direct_ && reads_ != 0 ? kBatches : 1)) {
+      const Extent buffer{(count++ % kBatches) * kBytesInBatch, kBytesInBatch};
+      Batch& batch = batches.emplace_back(Batch{buffer.of(Bytes(staging_.bytes())), read->series});
+      plan(batch, left, begun);
+      submit(batch.reads);
+      batch.is_last = left.empty();
+      if (batch.is_last) read.reset();
+    } else {
+      await(batches.front().reads);
+      if (error == 0) error = land(batches.front());
+      if (batches.front().is_last) done((errno = std::exchange(error, 0)) == 0);
+      batches.pop_front();
+      if (error != 0 && std::ranges::none_of(batches, &Batch::is_last)) left = {};
+    }
+    if (read || !(read = next())) continue;
+    left = read->spans;
+    begun = 0;
+  }
+  may_be_direct_ ? void(fcntl(file_.get(), F_SETFL, 0)) : drop_cached();
 }
 
-// `done` is how much of the first span has been read. A read that hangs cannot be taken back, so it
-// goes into a buffer, and never into the store.
-bool DiskFile::read_some(Spans& spans, std::uint64_t& done, std::uint64_t series) {
-  struct Part {
-    std::size_t read;
-    std::uint64_t skipped;
-    MutableBytes place;
-  };
-  const auto base = reinterpret_cast<std::uint64_t>(staging_.bytes().data());
-  std::vector<iocb> reads;
-  std::vector<Part> parts;
+// `done` is how much of the first span has been planned.
+void DiskFile::plan(Batch& batch, Spans& spans, std::uint64_t& done) {
+  const auto base = reinterpret_cast<std::uint64_t>(batch.buffer.data());
+  std::vector<iocb>& reads = batch.reads;
   for (std::uint64_t filled = 0;
-       !spans.empty() && reads.size() < kMostReads && filled < kStagingBytes;) {
+       !spans.empty() && reads.size() < kReadsInBatch && filled < kBytesInBatch;) {
     const std::uint64_t at = spans.front().in_file + done;
     const auto first_of = [](const iocb& read) { return std::uint64_t(read.aio_offset); };
     if (reads.empty() || at < first_of(reads.back()) ||
@@ -138,52 +174,64 @@ bool DiskFile::read_some(Spans& spans, std::uint64_t& done, std::uint64_t series
     const Extent& whole = spans.front().in_memory;
     const std::uint64_t skipped = at - first_of(read);
     const std::uint64_t length = std::min<std::uint64_t>(
-        whole.length - done, read.aio_nbytes + kStagingBytes - filled - skipped);
+        whole.length - done, read.aio_nbytes + kBytesInBatch - filled - skipped);
     const std::uint64_t more =
         std::max<std::uint64_t>(round_up(skipped + length, kDirectBlock), read.aio_nbytes) -
         read.aio_nbytes;
     read.aio_nbytes += more;
     filled += more;
-    parts.push_back({reads.size() - 1, skipped, memory_.subspan(whole.offset + done, length)});
+    batch.parts.push_back(
+        {reads.size() - 1, skipped, memory_.subspan(whole.offset + done, length)});
     if ((done += length) < whole.length) continue;
     spans = spans.subspan(1);
     done = 0;
   }
-  read_all(reads);
-  const std::lock_guard lock(landing_);
-  for (const auto& [index, skipped, place] : parts) {
-    const auto count = static_cast<std::int64_t>(reads[index].aio_data);
-    // ENODATA if something has cut the file short.
-    errno = series != series_ ? ETIMEDOUT : count < 0 ? static_cast<int>(-count) : ENODATA;
-    if (series != series_ || count < 0 ||
-        (!place.empty() && std::cmp_less(count, skipped + place.size())))
-      return false;
-    copy_bytes(Bytes(staging_.bytes()).subspan(reads[index].aio_buf - base + skipped, place.size()),
-               place);
-  }
-  return true;
 }
 
-// Leaves in each one's `aio_data` the bytes that were read, or the negative of an error.
-void DiskFile::read_all(std::span<iocb> reads) {
-  std::array<iocb*, kMostReads> all{};
-  std::ranges::transform(reads, all.begin(), [](iocb& read) { return &read; });
+void DiskFile::submit(std::span<iocb> reads) {
+  std::array<iocb*, kReadsInBatch> all{};
+  for (std::size_t i = 0; i < reads.size(); ++i) (all.at(i) = &reads[i])->aio_data = kUnderWay;
   const long taken =
       reads_ == 0 ? 0 : std::max(syscall(SYS_io_submit, reads_, reads.size(), all.data()), 0L);
-  for (iocb& read : reads.subspan(taken)) {
-    const iovec into{reinterpret_cast<void*>(read.aio_buf), read.aio_nbytes};
-    const ssize_t count = preadv(file_.get(), &into, 1, read.aio_offset);
-    read.aio_data = count < 0 ? -errno : count;
-  }
-  std::array<io_event, kMostReads> events{};
-  for (long left = taken; left > 0;) {
-    const long ended = syscall(SYS_io_getevents, reads_, left, left, events.data(), nullptr);
+  for (iocb& read : reads.subspan(taken)) read_now(read);
+}
+
+void DiskFile::read_now(iocb& read) {
+  const iovec into{reinterpret_cast<void*>(read.aio_buf), read.aio_nbytes};
+  const ssize_t count = preadv(file_.get(), &into, 1, read.aio_offset);
+  read.aio_data = count < 0 ? -errno : count;
+}
+
+void DiskFile::await(std::span<iocb> reads) {
+  std::array<io_event, kBatches * kReadsInBatch> events{};
+  while (const long left = std::ranges::count(reads, kUnderWay, &iocb::aio_data)) {
+    const long ended =
+        syscall(SYS_io_getevents, reads_, left, events.size(), events.data(), nullptr);
     check(ended >= 0 || errno == EINTR, "reads that have begun can be awaited");
-    for (const io_event& event : std::span(events).first(std::max(ended, 0L))) {
+    for (const io_event& event : std::span(events).first(std::max(ended, 0L)))
       reinterpret_cast<iocb*>(event.obj)->aio_data = event.res;
-      --left;
-    }
   }
+  for (iocb& read : reads) {
+    if (static_cast<std::int64_t>(read.aio_data) != -EINVAL) continue;
+    if (std::exchange(may_be_direct_, false)) fcntl(file_.get(), F_SETFL, 0);
+    read_now(read);
+  }
+}
+
+// Returns an errno, or zero.
+int DiskFile::land(const Batch& batch) {
+  const auto base = reinterpret_cast<std::uint64_t>(batch.buffer.data());
+  const std::lock_guard lock(landing_);
+  if (batch.series != series_) return ETIMEDOUT;
+  for (const auto& [index, skipped, place] : batch.parts) {
+    const iocb& read = batch.reads[index];
+    const auto count = static_cast<std::int64_t>(read.aio_data);
+    if (count < 0) return static_cast<int>(-count);
+    // Something has cut the file short.
+    if (!place.empty() && std::cmp_less(count, skipped + place.size())) return ENODATA;
+    copy_bytes(batch.buffer.subspan(read.aio_buf - base + skipped, place.size()), place);
+  }
+  return 0;
 }
 
 void DiskFile::abandon_reads() {

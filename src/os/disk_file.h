@@ -5,7 +5,9 @@
 #include <linux/aio_abi.h>
 
 #include <cstdint>
+#include <functional>
 #include <mutex>
+#include <optional>
 #include <span>
 #include <string>
 #include <vector>
@@ -25,6 +27,10 @@ bool is_in_memory(int file);
 class DiskFile {
  public:
   using Spans = std::span<const FileSpan>;
+  struct Read {
+    std::vector<FileSpan> spans;
+    std::uint64_t series;
+  };
 
   DiskFile(Fd file, MutableBytes memory);
   DiskFile(const DiskFile&) = delete;
@@ -34,8 +40,11 @@ class DiskFile {
   // These block, and give false with errno. A write has reached the device when it returns.
   bool write(Spans spans);
   bool write_zeros(Extent range);
-  bool read(Spans spans, std::uint64_t series);
   void erase(std::vector<Extent> ranges);
+  // Blocks until `next` has no more, and all have ended. The device is at work on later reads while
+  // earlier ones land. `done` is called for each in order, with false and errno if it has failed.
+  void read(const std::function<std::optional<Read>()>& next,
+            const std::function<void(bool)>& done);
 
   // These two are for another thread. A read is given the series() of when it was ordered. Once
   // that has been abandoned, the read writes nothing more to memory, however late the disk answers.
@@ -43,9 +52,14 @@ class DiskFile {
   void abandon_reads();
 
  private:
+  struct Batch;
+
   bool write_from(MutableBytes memory, Spans spans);
-  bool read_some(Spans& spans, std::uint64_t& done, std::uint64_t series);
-  void read_all(std::span<iocb> reads);
+  void plan(Batch& batch, Spans& spans, std::uint64_t& done);
+  void submit(std::span<iocb> reads);
+  void await(std::span<iocb> reads);
+  void read_now(iocb& read);
+  int land(const Batch& batch);
   void drop_cached();
 
   Fd file_;

@@ -33,6 +33,7 @@ def add_options(add: Callable[..., object]) -> None:
     add("--nodes", type=parse.at_least(1), default=3, help="one has one copy; default: 3")
     add("--store", type=parse.size, default=512 * _MIB, help="default: 512MiB")
     add("--fill", type=float, default=1.5, help="all copies over all stores; default: 1.5")
+    add("--tasks", type=parse.at_least(1), default=1, help="on each node; default: 1")
     add("--gather", type=parse.at_least(1), default=500, help="arguments of a task; default: 500")
     add("--dir", default="/var/tmp", help="on the disk that all nodes spill to; default: /var/tmp")
 
@@ -47,7 +48,7 @@ def run(options: Namespace) -> dict[str, object]:
         sockets, workers = [str(node.socket) for node in cluster.nodes], []
         noise = np.random.default_rng().bytes(16 * _MIB)
         try:
-            for socket in sockets:
+            for socket in sockets * options.tasks:
                 workers.append(Worker("task", socket, functools.partial(_Task, noise)))
             workers.append(Worker("bystander", sockets[0], functools.partial(_Bystander, sockets)))
             answers(workers)
@@ -85,7 +86,7 @@ def _measure(
         }
 
     def write(stores: float) -> int:
-        size = int(stores * options.store / min(options.nodes, 2))
+        size = int(stores * options.store / min(options.nodes, 2) / options.tasks)
         for some in ask_all(tasks, "scatter", job, [node.name for node in cluster.nodes], size):
             saved.extend(some)
         return size * len(tasks)

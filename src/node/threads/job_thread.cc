@@ -82,21 +82,44 @@ DiskThread::DiskThread(os::Poller& poller, os::Fd file, MutableBytes memory, Cor
 }
 
 void DiskThread::write(Spans spans) {
-  thread_.submit([this, spans = std::move(spans)] { finish("write to", file_.write(spans)); });
+  submit_change([this, spans = std::move(spans)] { finish("write to", file_.write(spans)); });
 }
 
 void DiskThread::write_zeros(Extent range) {
-  thread_.submit([this, range] { finish("write to", file_.write_zeros(range)); });
+  submit_change([this, range] { finish("write to", file_.write_zeros(range)); });
 }
 
+// The job of an earlier read takes this one too, if it is still running.
 void DiskThread::read(Spans spans) {
-  thread_.submit([this, spans = std::move(spans), series = file_.series()] {
-    finish("read from", file_.read(spans, series));
+  std::unique_lock lock(mutex_);
+  reads_.emplace_back(os::DiskFile::Read{std::move(spans), file_.series()});
+  lock.unlock();
+  thread_.submit([this] {
+    file_.read([this] { return take_read(); }, [this](bool ok) { finish("read from", ok); });
+  });
+}
+
+std::optional<os::DiskFile::Read> DiskThread::take_read() {
+  const std::lock_guard lock(mutex_);
+  if (reads_.empty() || !reads_.front()) return std::nullopt;
+  std::optional<os::DiskFile::Read> read = std::move(reads_.front());
+  reads_.pop_front();
+  return read;
+}
+
+void DiskThread::submit_change(JobThread::Job job) {
+  std::unique_lock lock(mutex_);
+  reads_.emplace_back();
+  lock.unlock();
+  thread_.submit([this, job = std::move(job)] {
+    job();
+    const std::lock_guard again(mutex_);
+    reads_.pop_front();
   });
 }
 
 void DiskThread::erase(std::vector<Extent> ranges) {
-  thread_.submit([this, ranges = std::move(ranges)]() mutable {
+  submit_change([this, ranges = std::move(ranges)]() mutable {
     file_.erase(std::move(ranges));
     finish("erase from", true);
   });

@@ -74,11 +74,16 @@ class DiskThread final : public Disk {
   bool is_busy() { return thread_.is_busy(); }
 
  private:
+  void submit_change(JobThread::Job job);
+  std::optional<os::DiskFile::Read> take_read();
   void finish(const char* attempt, bool succeeded);
 
   os::DiskFile file_;
   Core& core_;
   int last_logged_ = 0;
+  std::mutex mutex_;
+  // The reads that have not begun. An empty entry stands for any other job, which none may pass.
+  std::deque<std::optional<os::DiskFile::Read>> reads_;
   JobThread thread_;
 };
 
