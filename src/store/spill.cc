@@ -388,23 +388,29 @@ Restorer::Entry& Restorer::entry_for(const Pin& room, const Pin& copy) {
   return entry;
 }
 
+// The disk is on the second job while the first one's bytes are checked.
 void Restorer::flush() {
-  if (is_reading_) return;
+  while (reading_.size() < 2 && !queued_.empty()) read_some();
+}
+
+void Restorer::read_some() {
   DiskJob job;
+  List<Entry> entries;
   for (std::uint64_t bytes = 0; !queued_.empty() && bytes < kBytesInJob && !job.is_full();) {
     Entry& entry = take_front(queued_);
     if (entry.waiters.empty() && !entry.is_retry) {
       finish(entry, Restored::kUnreadable);
       continue;
     }
-    reading_.push_back(entry);
+    entries.push_back(entry);
     bytes += ask(entry, kBytesInJob - bytes, job);
     if (one_at_a_time_ == 0) continue;
     --one_at_a_time_;
     break;
   }
-  is_reading_ = !job.empty();
-  if (is_reading_) file_.read(job.take(), [this](bool succeeded) { on_read(succeeded); });
+  if (job.empty()) return;
+  reading_.push_back(std::move(entries));
+  file_.read(job.take(), [this](bool succeeded) { on_read(succeeded); });
 }
 
 // The list of checksums comes with the first blocks, since they are checked against it.
@@ -428,13 +434,14 @@ std::uint64_t Restorer::ask(Entry& entry, std::uint64_t bytes, DiskJob& job) {
 }
 
 void Restorer::on_read(bool succeeded) {
-  is_reading_ = false;
-  if (const std::size_t count = succeeded ? 0 : reading_.size(); count > 1) {
-    one_at_a_time_ = count;
-    return queued_.splice(queued_.begin(), reading_);
+  List<Entry> entries = std::move(reading_.front());
+  reading_.pop_front();
+  if (const std::size_t count = succeeded ? 0 : entries.size(); count > 1) {
+    one_at_a_time_ += count;
+    return queued_.splice(queued_.begin(), entries);
   }
-  while (!reading_.empty()) {
-    Entry& entry = take_front(reading_);
+  while (!entries.empty()) {
+    Entry& entry = take_front(entries);
     if (succeeded) store_.note_progress(*entry.room);
     if (!succeeded) {
       finish(entry, Restored::kUnreadable);
@@ -471,8 +478,8 @@ void Restorer::finish(Entry& entry, Restored result) {
 void Restorer::tick() {
   if (!file_.is_stuck()) return;
   // The room of a copy that was being read may be all that there is for fetching it again.
-  if (!reading_.empty()) file_.abandon_reads();
-  queued_.splice(queued_.begin(), reading_);
+  if (!std::ranges::all_of(reading_, &List<Entry>::empty)) file_.abandon_reads();
+  for (List<Entry>& entries : reading_) queued_.splice(queued_.begin(), entries);
   while (!queued_.empty()) finish(take_front(queued_), Restored::kUnreadable);
 }
 

@@ -244,6 +244,7 @@ class Restorer {
 
   Entry& entry_for(const Pin& room, const Pin& copy);
   static std::uint64_t ask(Entry& entry, std::uint64_t bytes, DiskJob& job);
+  void read_some();
   void on_read(bool succeeded);
   bool check(Entry& entry);
   void finish(Entry& entry, Restored result);
@@ -252,8 +253,8 @@ class Restorer {
   SpillFile& file_;
   StableMap<const Copy*, Entry> entries_;
   List<Entry> queued_;
-  List<Entry> reading_;
-  bool is_reading_ = false;  // Also while a job is unanswered whose entries have been given up.
+  // For each unanswered job. It is empty if its entries have been given up.
+  std::deque<List<Entry>> reading_;
   // After a job for several copies has failed, this many are read singly, to find the one at fault.
   std::size_t one_at_a_time_ = 0;
 };

@@ -41,6 +41,18 @@ TEST_F(DiskJobs, NeighboursAreReadTogether) { EXPECT_EQ(jobs_to_read_every(1), 1
 
 TEST_F(DiskJobs, ScatteredObjectsAreReadInMany) { EXPECT_GE(jobs_to_read_every(2), 10); }
 
+TEST_F(DiskJobs, TheNextIsAtTheDiskWhileOneIsChecked) {
+  std::deque<Waiter> waiters;
+  for (std::uint64_t number = 1; number <= kObjects; number += 2) {
+    const Pin copy = store_.pin({kOwner, number});
+    ASSERT_TRUE(store_.find_room_for(copy));
+    restorer_.restore(copy, waiters.emplace_back());
+  }
+  restorer_.flush();
+  EXPECT_EQ(disk_.jobs.size(), 2);
+  run_jobs();
+}
+
 TEST_F(DiskJobs, ScatteredHolesAreFilledInMany) {
   for (std::uint64_t number = 1; number <= kObjects; number += 2) free(number);
   pass(kTimeout / 2);
