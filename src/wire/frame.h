@@ -49,7 +49,7 @@ struct Piece {
   Holds holds = Holds::kNothing;  // Why it is missing, if it is.
   std::uint8_t needs_ack = 1;     // Zero: its sender's socket has copied it.
   std::uint8_t is_unasked = 0;    // It is that of the oldest Offer with bytes that has had none.
-  std::uint8_t unused = 0;
+  std::uint8_t was_on_disk = 0;
   std::uint64_t slice_sum = 0;  // See Sender::sum_of_slice().
 
   bool is_missing() const { return length == kMissing; }

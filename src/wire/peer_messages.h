@@ -91,6 +91,7 @@ struct Grant {
   // Bits of `marks`.
   static constexpr std::uint8_t kYields = 1;    // It is for a repair, which no call waits for.
   static constexpr std::uint8_t kKnowsJob = 2;  // The reader needs no Describe of the share.
+  static constexpr std::uint8_t kOnlyFromMemory = 4;  // A spilled block is answered with kDelayed.
 
   bool yields() const { return (marks & kYields) != 0; }
 

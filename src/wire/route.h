@@ -36,7 +36,7 @@ enum class Holds : std::uint8_t {
   kUnreadable,  // Its disk has just failed to give the block.
   kOtherSize,   // Its copy has no block of that length.
   kReferred,    // See Referral.
-  kDelayed,     // The block is on a disk that has stalled. Ask again later.
+  kDelayed,     // The block is on a disk that has stalled, or see kOnlyFromMemory. Ask again.
 };
 
 // Pairs a request with its reply.

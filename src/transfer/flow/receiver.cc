@@ -23,6 +23,10 @@ constexpr std::size_t kMostStripedPeers = 16;
 constexpr Duration kSlowPush = milliseconds(20);
 // Below this, an exchange costs more for its frames than for its bytes.
 constexpr std::uint64_t kThinExchange = 64 * kKiB;
+// A shorter wait behind spilled objects is not worth asking twice for those that are spilled too.
+constexpr Duration kSlowDisk = milliseconds(10);
+// More would overflow the peer's window for express pieces, and wait behind its disk after all.
+constexpr std::uint64_t kMostPastDisk = 256 * kKiB;
 
 }  // namespace
 
@@ -40,14 +44,28 @@ Receiver::Receiver(const Context& context, Peers& peers, Detector& detector, con
                Window(context, budget, Direction::kReceiving),
                Window(context, budget, Direction::kReceiving),
                Window(context, budget, Direction::kReceiving),
+               Window(context, budget, Direction::kReceiving),
                Window(context, budget, Direction::kReceiving)} {}
 
 void Receiver::queue(Want& want) {
+  Inlet& inlet = find_or_make(inlets_, want.peer_, *this, want.peer_);
+  if (inlet.slow_disk_until > context_.now && want.lane_ == Lane::kSmallReads &&
+      want.may_pass_disk()) {
+    want.unlink();
+    want.lane_ = Lane::kPastDisk;
+  }
   const auto lane = static_cast<std::size_t>(want.lane_);
-  Queue& queue = find_or_make(inlets_, want.peer_, *this, want.peer_).queues[lane];
+  Queue& queue = inlet.queues[lane];
   queue.is_urgent = (queue.is_urgent && !queue.wants.empty()) || !want.may_join();
   enlist(queue.wants, want);
   turns_[lane].join(queue);
+}
+
+void Receiver::on_slow_disk(Inlet& inlet) {
+  const Time until = context_.now + context_.length_of(kAskAfter);
+  if (std::exchange(inlet.slow_disk_until, until) > context_.now) return;
+  for_each_member(inlet.queues[static_cast<std::size_t>(Lane::kSmallReads)].wants,
+                  [this](Want& want) { queue(want); });
 }
 
 Duration Receiver::latency_of(const Want& want) const {
@@ -107,6 +125,7 @@ void Receiver::land(PeerId link, const wire::Piece& piece, std::uint64_t checksu
   Landed landed{grant.block, grant.unit, grant.asked_at, {}, checksum, Time::min()};
   landed.slice_sum = piece.slice_sum;
   if (want != nullptr) --want->granted_count_;
+  if (piece.was_on_disk != 0 && context_.now - landed.granted_at >= kSlowDisk) on_slow_disk(inlet);
   if (piece.is_missing()) {
     landed.missing = piece.holds;
   } else {
@@ -290,11 +309,12 @@ void Receiver::flush() {
 // A peer that has stalled gets only a lone read, which overtakes the overdue pieces at the sender.
 bool Receiver::must_hold_back(const Queue& queue, Lane lane) const {
   const Inlet& inlet = *queue.inlet;
-  if (queue.owed_pieces == 0) return inlet.is_stalled && lane != Lane::kLoneReads;
+  if (queue.owed_pieces == 0) return inlet.is_stalled && !is_express(lane);
   const std::size_t granted = inlet.granted.size();
   const std::size_t most = inlet.most_grants.value_or(context_.settings.first_grants);
-  return inlet.is_stalled || granted + kLanes > most ||
-         must_wait(inlet.granted.oldest().charge, granted / inlet.granted.connections(),
+  if (inlet.is_stalled || granted + kLanes > most) return true;
+  if (lane == Lane::kPastDisk) return queue.owed_bytes >= kMostPastDisk;
+  return must_wait(inlet.granted.oldest().charge, granted / inlet.granted.connections(),
                    inlet.has_delivered);
 }
 
@@ -334,7 +354,7 @@ std::uint8_t Receiver::stripe_for(Inlet& inlet, const Want& want, const Range& r
   if (range.must_follow && !want.granted_.empty()) return want.granted_.back().stripe;
   const Duration latency = inlet.queues[static_cast<std::size_t>(want.lane_)].latency;
   if (want.lane_ == Lane::kPushes && latency > kSlowPush) return 0;
-  return want.lane_ == Lane::kLoneReads || want.mismatches > 0 ? 0 : inlet.granted.choose();
+  return is_express(want.lane_) || want.mismatches > 0 ? 0 : inlet.granted.choose();
 }
 
 Pool<Granted>::Pointer Receiver::open_grant(Queue& queue, Want* want, const Range& range,

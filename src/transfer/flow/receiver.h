@@ -78,7 +78,7 @@ class Receiver {
   std::uint64_t received_bytes() const { return received_bytes_; }
 
  private:
-  static constexpr std::size_t kLanes = 6;
+  static constexpr std::size_t kLanes = 7;
 
   struct Inlet;
   struct Owing;
@@ -111,11 +111,13 @@ class Receiver {
     std::optional<std::size_t> most_grants;  // Once the peer has said.
     std::uint64_t sound_bytes = 0;
     Time last_progress;
+    Time slow_disk_until = Time::min();
     Duration longest_latency{};  // A maximum that decays with each piece.
     bool has_delivered = false;  // Since the last grant.
     bool is_stalled = false;
   };
 
+  void on_slow_disk(Inlet& inlet);
   bool must_hold_back(const Queue& queue, Lane lane) const;
   bool waits_to_join(const Queue& queue) const;
   Step grant_next(Queue& queue, Window& window);

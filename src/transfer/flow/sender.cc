@@ -106,16 +106,21 @@ void Sender::share_out_grants(Outlet& asking) {
 }
 
 bool Sender::send_express(Outlet& outlet, const wire::Grant& grant) {
-  express_.note_lone_read();
+  Copy* copy = store_.find(grant.object);
+  const auto overtakes = static_cast<std::uint32_t>(outlet.grants.size() - outlet.striped_grants -
+                                                    outlet.unasked_grants);
+  if ((grant.marks & wire::Grant::kOnlyFromMemory) == 0) {
+    express_.note_lone_read();
+  } else if (can_serve(copy, grant) && !copy->is_in_memory()) {
+    peers_.send_piece(outlet.peer, {.overtakes = overtakes, .holds = wire::Holds::kDelayed}, 0);
+    return true;
+  }
   // Express pieces leave room under the ceiling for one block, so that they cannot starve the
   // others.
   const bool fits = express_.is_under_ceiling(grant.length + (Budget::kSmallest / 2));
   if (!fits || !express_.has_room()) return false;
   if (grant.length > kPacketCost && (is_held_ || shared_queue_.is_full())) return false;
-  Copy* copy = store_.find(grant.object);
   if (!can_serve(copy, grant) || !copy->is_in_memory()) return false;
-  const auto overtakes = static_cast<std::uint32_t>(outlet.grants.size() - outlet.striped_grants -
-                                                    outlet.unasked_grants);
   if (refer(outlet.peer, grant, *copy)) {
     peers_.send_piece(outlet.peer, {.overtakes = overtakes, .holds = wire::Holds::kReferred}, 0);
   } else {
@@ -462,7 +467,8 @@ Step Sender::send_next(Outlet& outlet) {
   const wire::Piece piece{
       .length = grant.length,
       .lease_age_ms = leases_.age_for_peer(*copy, grant.swarm != wire::SwarmKey{}),
-      .is_unasked = is_unasked};
+      .is_unasked = is_unasked,
+      .was_on_disk = static_cast<std::uint8_t>(!copy->is_in_memory())};
   if (Sent* block = send(outlet, grant, *copy, piece, *bytes->offset, window_)) {
     block->buffer = std::move(bytes->hold);
     block->flight = outlet.queue_limit.on_sent(piece.length);

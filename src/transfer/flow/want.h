@@ -11,9 +11,11 @@
 namespace plasmid {
 
 // A class of traffic. Each lane has a window of its own, so that none waits behind another. A lone
-// read belongs to a get of at most kLargestLoneRead in all, and its grant is express.
+// read belongs to a get of at most kLargestLoneRead in all, and its grant is express. So is that
+// of a read that passes others which wait for a peer's disk. See journal/spilling.md.
 enum class Lane : std::uint8_t {
   kLoneReads,
+  kPastDisk,
   kSmallReads,
   kLargeReads,
   kPushes,
@@ -22,6 +24,7 @@ enum class Lane : std::uint8_t {
 };
 inline constexpr std::uint64_t kLargestLoneRead = 64 * kKiB;
 
+inline bool is_express(Lane lane) { return lane <= Lane::kPastDisk; }
 // Its objects come in the order in which they were offered.
 inline bool is_offered(Lane lane) { return lane >= Lane::kPushes; }
 
@@ -55,9 +58,11 @@ struct Granted : ListHook<Granted>, wire::Grant {
       : wire::Grant{.object = range.object,
                     .block = range.block,
                     .length = static_cast<std::uint32_t>(range.place.length),
-                    .express = static_cast<std::uint8_t>(in == Lane::kLoneReads),
+                    .express = static_cast<std::uint8_t>(is_express(in)),
                     .referable = static_cast<std::uint8_t>(range.is_referable),
-                    .marks = in == Lane::kRepairs ? kYields : std::uint8_t{},
+                    .marks = in == Lane::kRepairs    ? kYields
+                             : in == Lane::kPastDisk ? kOnlyFromMemory
+                                                     : std::uint8_t{},
                     .unit = range.unit,
                     .swarm = range.swarm,
                     .slice = range.slice},
@@ -111,6 +116,8 @@ class Want : public ListHook<Want> {
   virtual bool is_in_swarm() const { return false; }
   // Whether its grants may wait for a busy peer's last answer, and so share a frame with others.
   virtual bool may_join() const { return false; }
+  // Whether the Receiver may move it to Lane::kPastDisk.
+  virtual bool may_pass_disk() const { return false; }
 
   // One bad checksum may be the wire's fault. This many in a row are the peer's.
   bool is_faulty() const { return mismatches >= 8; }
@@ -129,6 +136,10 @@ class Want : public ListHook<Want> {
   void cancel() {
     ListHook<Want>::unlink();
     revoke_if([](const Granted& /*grant*/) { return true; });
+  }
+  void change_lane(Lane lane) {
+    cancel();
+    lane_ = lane;
   }
   void aim_at(PeerId peer, Links& links) {
     cancel();

@@ -91,7 +91,9 @@ std::optional<Range> Download::choose() {
 }
 
 void Download::on_piece(const Landed& piece) {
-  if (piece.missing == wire::Holds::kReferred) return tools_.receiver.queue(*this);
+  const bool is_spilled = piece.missing == wire::Holds::kDelayed && lane() == Lane::kPastDisk;
+  if (is_spilled) change_lane(Lane::kSmallReads);
+  if (is_spilled || piece.missing == wire::Holds::kReferred) return tools_.receiver.queue(*this);
   if (piece.missing) return on_refused(*this, *piece.missing, piece.granted_at);
   if (land(*this, piece)) return;
   if (is_faulty()) return on_refused(*this, wire::Holds::kDamaged, piece.granted_at);

@@ -128,6 +128,7 @@ class Run final : public Want,
 
   std::optional<Range> choose() override;
   bool may_join() const override { return is_of_many; }
+  bool may_pass_disk() const override { return true; }
   void on_granted(const Range& /*range*/) override { ++next_; }
   void on_piece(const Landed& piece) override;
   Granted* grant_of(const Parcel& parcel);

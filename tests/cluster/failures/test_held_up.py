@@ -67,6 +67,33 @@ def test_a_disk_that_hangs_again_delays_no_object_that_is_in_memory(start_cluste
         switch.unlink()
 
 
+def test_a_gather_from_memory_passes_those_that_wait_for_a_slow_disk(
+    start_cluster, tmp_path, background
+):
+    cluster = start_cluster(2, store="16MiB", timeout="10m", spill_dir=tmp_path)
+    switch = switch_to_hang_disk(cluster.nodes[0], tmp_path)
+    holder, reader, other = map(cluster.connect, (0, 1, 1))
+    buffers = [bytes([number]) * 100_000 for number in range(12)]
+    spilled = holder.put_many(buffers[:8])
+    holder.create(16 * MIB - 50_000).discard()
+    in_memory = holder.put_many(buffers[8:])
+    try:
+        switch.touch()
+        first = background(reader.get_many, spilled[:4])
+        wait_until(lambda: reader.stats()["inflight_bytes"], "a spilled object is granted")
+        time.sleep(0.05)  # This makes the disk a slow one.
+        switch.unlink()
+        assert first.result() == buffers[:4]
+        switch.touch()
+        second = background(reader.get_many, spilled[4:])
+        wait_until(lambda: reader.stats()["inflight_bytes"], "another is granted")
+        assert other.get_many(in_memory, timeout=20) == buffers[8:]
+        assert not second.done()
+    finally:
+        switch.unlink(missing_ok=True)
+    assert second.result() == buffers[4:8]
+
+
 def test_a_disk_that_hangs_delays_no_object_that_is_in_memory(start_cluster, tmp_path):
     cluster = start_cluster(2, store="16MiB", timeout=2, full_timeout="10m", spill_dir=tmp_path)
     switch = switch_to_hang_disk(cluster.nodes[0], tmp_path)
