@@ -5,11 +5,13 @@
 namespace plasmid {
 namespace {
 
-// False unless the copy's lease was fresh at that time.
+// False unless the copy's lease was fresh at that time. To read a copy that was visible already is
+// no news for its steward.
 bool publish(WorkerTools& tools, const ReadTarget& target, Time at) {
   Leases& leases = tools.transfer.leases();
   leases.shares().learn(target.ref);
-  leases.publish(target.copy, target.ref.owner_node, target.ref.home);
+  if (!target.copy->is_visible() || leases.shares().is_provisional(target.ref.id))
+    leases.publish(target.copy, target.ref.owner_node, target.ref.home);
   return leases.was_fresh(*target.copy, at);
 }
 

@@ -107,6 +107,19 @@ TEST_F(Forwarding, AHomeForwardsAnOfferThatIsRepeatedAfterAReset) {
   EXPECT_EQ(sent(wire::Commit::kKind), 0U);
 }
 
+TEST_F(Forwarding, AReadAtTheHomeIsNotReported) {
+  begin(5);
+  const Ref ref = seal(kHome);
+  finish(ref);
+  TestNode& home = (*cluster_)[kHome];
+  const OwnerId reader = home.add_scripted_worker();
+  const Buffer get = encoded(wire::Get{1}, Items<wire::Get>{ref});
+  ASSERT_TRUE(home.core().on_worker_message(reader, first_in(get)));
+  cluster_->pass(kTimeout / 4);
+  EXPECT_FALSE(take<wire::Got>(home.mail_of(reader)).at(0).items.front().failure);
+  EXPECT_EQ(sent(wire::Holdings::kKind), 0U);
+}
+
 TEST_F(Forwarding, APutOfThreeCopiesUsesThreeRacksAndNoCommit) {
   begin(9, 3, 3);
   for (const int home : {kFounder, kHome}) {
