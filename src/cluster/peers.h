@@ -182,7 +182,8 @@ class Peers {
   // As its latest word about a copy had it.
   std::optional<std::uint64_t>& incarnation(PeerId id) { return at(id).incarnation; }
 
-  // A peer that has lately scattered to this node is probably still filling its own link.
+  // A peer that has lately scattered to this node is probably still filling its own link. So is
+  // this node, if it has lately scattered to any.
   void note_scatter(PeerId id) { at(id).scattered_at = context_.now; }
   bool is_scattering(PeerId id) const {
     return at(id).scattered_at > context_.now - context_.settings.timeout;

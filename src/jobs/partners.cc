@@ -46,7 +46,8 @@ std::optional<Partners::Choice> Partners::choose(std::span<const Choice> asked,
                                                  std::span<const PeerId> counted) {
   const Ring& ring = cluster_.roster.ring();
   const Time now = cluster_.context.now;
-  std::optional<std::tuple<bool, bool, bool, std::uint64_t, std::size_t, PeerId>> best;
+  std::optional<std::tuple<bool, bool, bool, bool, std::uint64_t, std::size_t, PeerId>> best;
+  const bool spares_scatterers = can_spare_scatterers();
   std::size_t seen = 0;
   ring.walk(cluster_.context.settings.self, turns_, [&](Ring::Place place) {
     const bool is_good = best && !std::get<0>(*best) && !std::get<1>(*best);
@@ -64,18 +65,31 @@ std::optional<Partners::Choice> Partners::choose(std::span<const Choice> asked,
     const bool is_slow = lateness_.is_slow(node) ||
                          (lateness_.was_slow(node) && partner.open_bytes > 0) ||
                          (!has_turn && sits_out(member));
-    const std::tuple rank{is_crowded, is_slow, !has_turn, partner.open_bytes, seen, node};
+    const bool is_spared = spares_scatterers && cluster_.peers.is_scattering(node);
+    const std::tuple rank{is_crowded, is_slow, is_spared, !has_turn, partner.open_bytes, seen, node};
     if (!best || rank < *best) best = rank;
-    return has_turn && !is_slow && !is_crowded;
+    return has_turn && !is_slow && !is_crowded && !is_spared;
   });
   if (!best) return std::nullopt;
-  const auto [is_crowded, is_slow, lacks_turn, open_bytes, place_in_line, node] = *best;
+  const auto [is_crowded, is_slow, is_spared, lacks_turn, open_bytes, place_in_line, node] = *best;
   if (lacks_turn && counted.empty()) {
     in_turn_ = node;
     bytes_in_turn_ = 0;
     turns_ += place_in_line;
   }
   return Choice{node, is_crowded ? wire::Keep::kIfItFits : wire::Keep::kIfRoomy};
+}
+
+// Readers spare a holder that is scattering, which they cannot do if both are. The other partners
+// get at most twice their share.
+bool Partners::can_spare_scatterers() const {
+  if (!cluster_.peers.is_scattering(kSelf)) return false;
+  const Ring& ring = cluster_.roster.ring();
+  const std::span<const Ring::Place> all = ring.partners_of(cluster_.context.settings.self);
+  const auto is_scattering = [&](Ring::Place place) {
+    return cluster_.peers.is_scattering(cluster_.peers.id_of(ring.members()[place].address));
+  };
+  return 2 * std::ranges::count_if(all, is_scattering) <= std::ssize(all);
 }
 
 bool Partners::will_do(PeerId node, std::span<const PeerId> counted) const {

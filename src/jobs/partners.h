@@ -61,6 +61,7 @@ class Partners {
   };
 
   bool is_in_new_rack(const wire::RosterEntry& member, std::span<const PeerId> counted) const;
+  bool can_spare_scatterers() const;
   bool sits_out(const wire::RosterEntry& member) const;
   Duration usual_pace(bool of_large) const;
 

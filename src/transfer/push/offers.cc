@@ -73,7 +73,10 @@ void PushQueues::offer_more(Queue& queue) {
     ++to.offered;
     const PushOrder::Item& item = entry.item();
     queue.offered_bytes += item.ref.size;
-    if (queue.key.keep == wire::Keep::kScattered) to.scattered_bytes += item.ref.size;
+    if (queue.key.keep == wire::Keep::kScattered) {
+      to.scattered_bytes += item.ref.size;
+      peers_.note_scatter(kSelf);
+    }
     const wire::Offer offer{item.ref,
                             holds(item.ref) ? held : 0U,
                             entry.order->keep,

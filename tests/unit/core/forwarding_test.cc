@@ -142,6 +142,22 @@ TEST_F(Forwarding, PartnersTakeTurnsByBytes) {
   EXPECT_EQ(of_large.size(), 4U);
 }
 
+TEST_F(Forwarding, AHomeThatIsScatteringSparesPartnersThatAreTooUnlessMostAre) {
+  begin(5);
+  Peers& peers = founder().core().transfer().peers();
+  const auto partners_beside = [&](std::initializer_list<int> scatterers) {
+    std::set<int> partners;
+    for (int i = 0; i < 20; ++i) {
+      finish(seal(kHome));
+      for (const int number : scatterers) peers.note_scatter(peers.id_of(node(number)));
+      partners.insert(finish(seal(kFounder, 256 * kKiB)));
+    }
+    return partners;
+  };
+  EXPECT_EQ(partners_beside({2, 3}), (std::set{1, 4}));
+  EXPECT_EQ(partners_beside({2, 3, 4}), (std::set{1, 2, 3, 4}));
+}
+
 TEST_F(Forwarding, ASilentPartnerCostsOnePutAFewRoundTripsAndLeavesNoSurplus) {
   begin(5);
   const int partner = finish(seal(kHome));
