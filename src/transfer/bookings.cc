@@ -159,8 +159,7 @@ std::uint64_t Bookings::spare_for(wire::Tenant tenant) {
   if (is_closed()) return 0;
   const std::uint64_t unpromised = excess(room(), booked_ + granted_);
   if (unpromised >= tenants_.most_need() * 3 / 2) return unpromised;
-  tenants_.survey();
-  return excess(unpromised, tenants_.readers_room().for_others_than(tenant));
+  return excess(unpromised, tenants_.room_for_others_than(tenant));
 }
 
 std::uint64_t Bookings::overdraft(std::uint64_t bytes) const {

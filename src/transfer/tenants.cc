@@ -96,6 +96,13 @@ void Tenants::survey() {
   }
 }
 
+// A tenant without a record has neither saved nor read here, and so needs no room.
+std::uint64_t Tenants::room_for_others_than(wire::Tenant tenant) {
+  if (records_.size() == records_.count(tenant)) return 0;
+  survey();
+  return readers_room_.for_others_than(tenant);
+}
+
 std::uint64_t Tenants::passed_bytes() const {
   std::uint64_t bytes = 0;
   for (const auto& [tenant, pass] : passes_) bytes += std::min(pass.bytes, held_by(tenant));

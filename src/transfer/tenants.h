@@ -63,6 +63,8 @@ class Tenants {
     return found == records_.end() ? 0 : found->second.held;
   }
   const ReadersRoom& readers_room() const { return readers_room_; }
+  // It makes a survey() only if it needs one.
+  std::uint64_t room_for_others_than(wire::Tenant tenant);
   // Under 5%, so that the workers of one job can fill 95% of a store even if they share no Job.
   std::uint64_t least_need() const { return store_.capacity() / 25; }
   std::uint64_t most_need() const { return store_.capacity() / 2; }
