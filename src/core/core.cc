@@ -97,13 +97,17 @@ bool Core::on_peer_message(PeerId link, const wire::Message& message) {
     if (on_owner_answer(message)) return true;
     if (wire::BookingKinds::include(message)) return on_booking_message(link, message);
   }
+  if (const auto stored = tools_.guards.idle() ? std::nullopt : message.as<wire::Stored>()) {
+    if (const auto asked = transfer_.pushes().offered_since(peer, stored->queue))
+      tools_.guards.on_answer(peer, *asked);
+  }
   if (!transfer_.on_message(link, message)) return false;
   if (message.kind == wire::AskAgain::kKind) ask_owners_again(peer);
   if (message.kind == wire::Stored::kKind) {
     for_each_member(find_or_make(tools_.holder_probes, peer), std::mem_fn(&HolderProbe::on_stored));
   }
   if (const auto pong = message.as<wire::NodePong>()) {
-    tools_.guards.on_pong(peer, Time(Duration(pong->sent)));
+    tools_.guards.on_answer(peer, Time(Duration(pong->sent)));
     for_each_member(find_or_make(tools_.holder_probes, peer),
                     [&](HolderProbe& probe) { probe.on_pong(Time(Duration(pong->sent))); });
   }

@@ -29,7 +29,7 @@ void Guards::ping_at(PeerId holder, Guard& guard, Ticks due) {
   unpinged_.emplace(guard.due = due, holder);
 }
 
-void Guards::on_pong(PeerId holder, Time asked) {
+void Guards::on_answer(PeerId holder, Time asked) {
   Guard* guard = find_in(guards_, holder);
   if (guard == nullptr || asked > context_.now) return;
   const Ticks due = context_.tick_at(asked) + kPingAfter;

@@ -33,7 +33,8 @@ class Guards {
   // Once for each owner. REQUIRES: each remove() follows an add().
   void add(PeerId holder, const membership::View& view);
   void remove(PeerId holder);
-  void on_pong(PeerId holder, Time asked);
+  // To a ping or to an offer.
+  void on_answer(PeerId holder, Time asked);
   void on_view_changed(PeerId holder, const membership::View& view);
 
   // Returns the holders whose owners are to be warned.

@@ -111,6 +111,13 @@ class PushQueues {
   // Too many are abandoned, and a push to that node would only join a long queue.
   bool is_clogged(PeerId to) const;
 
+  // No open offer of that queue is older.
+  std::optional<Time> offered_since(PeerId peer, wire::QueueId id) const {
+    const Queue* queue = find_queue(peer, id);
+    if (queue == nullptr || queue->offered.empty()) return std::nullopt;
+    return queue->offered_at;
+  }
+
   // These two return false for a breach of the protocol.
   bool on_stored(PeerId peer, const wire::Stored& stored);
   bool on_refused(PeerId peer, const wire::Refused& refused);

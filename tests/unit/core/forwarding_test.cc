@@ -158,6 +158,16 @@ TEST_F(Forwarding, AHomeThatIsScatteringSparesPartnersThatAreTooUnlessMostAre) {
   EXPECT_EQ(partners_beside({2, 3, 4}), (std::set{1, 2, 3, 4}));
 }
 
+TEST_F(Forwarding, HoldersThatKeepAnsweringOffersAreNotPinged) {
+  begin(2);
+  for (Ticks tick = 0; tick < kTicksPerTimeout; ++tick) {
+    if (tick == 1) cluster_->sent.clear();
+    finish(seal(kHome));
+    cluster_->pass(tick_length(kTimeout));
+  }
+  EXPECT_EQ(sent(wire::NodePing::kKind), 0U);
+}
+
 TEST_F(Forwarding, ASilentPartnerCostsOnePutAFewRoundTripsAndLeavesNoSurplus) {
   begin(5);
   const int partner = finish(seal(kHome));
