@@ -8,6 +8,9 @@
 namespace plasmid {
 namespace {
 
+// To probe hundreds of homes throughout a call takes a tenth of a producer's time.
+constexpr std::size_t kMostWatchedInCalm = 32;
+
 // As if the call went slower than any link on which turns matter, so that it is seldom overdue and
 // ahead of shorter ones.
 Time due_of(std::span<const wire::HomeShare> shares, const Context& context) {
@@ -31,8 +34,23 @@ Scatter::Scatter(Worker& worker, wire::Tag tag, const wire::In<wire::Scatter>& s
       is_for_draft_(scatter.is_for_draft != 0),
       is_in_job_(scatter.job != JobId{}),
       due_(due_of(scatter.items, context_)) {
+  const std::size_t homes = scatter.items.size();
+  const bool may_put_off = is_in_job_ && homes > kMostWatchedInCalm && homes <= wire::kMostNodes;
   for (const wire::HomeShare& share : scatter.items) {
-    if (share.home != context_.settings.self) watchlist_.add_node(share.home);
+    if (share.home == context_.settings.self) continue;
+    const bool waits = may_put_off && transfer_.roster().view().find(share.home) != nullptr;
+    waits ? unwatched_.push_back(share.home) : watchlist_.add_node(share.home);
+  }
+}
+
+// A job's scatter passes over a member that is late. It needs a verdict only if too few are left,
+// and some node is then suspect. The others get no later timeout than that one.
+void Scatter::watch_all_if_any_is_suspect() {
+  Detector& detector = transfer_.detector();
+  if (detector.suspects().empty() && detector.failing().empty()) return;
+  for (const Address& home : std::exchange(unwatched_, {})) {
+    watchlist_.add_node(home);
+    detector.probe_now({transfer_.peers().id_of(home)}, Detector::kMostLate);
   }
 }
 
@@ -72,6 +90,7 @@ void Scatter::attempt(const wire::In<wire::Scatter>& scatter) {
 }
 
 void Scatter::tick() {
+  watch_all_if_any_is_suspect();
   if (booking_) has_lapsed() ? booking_->lapse() : booking_->tick();
   if (is_in_job_ && has_lost_a_home()) on_lost();
   const std::size_t known = failed_.size();

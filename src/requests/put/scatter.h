@@ -52,10 +52,12 @@ class Scatter final : public Request,
   bool waits_for_booking() const { return booking_ && !booking_->has_begun(); }
   void admit(Drafts& drafts);
   void refuse(Drafts& drafts);
+  void watch_all_if_any_is_suspect();
   bool has_lapsed();
   bool has_lost_a_home();
 
   Watchlist watchlist_{transfer_, context_.now};
+  std::vector<Address> unwatched_;  // Homes that are not in the watchlist yet.
   std::vector<PeerId> failed_;  // Failed destinations that the worker has yet to be told of.
   std::map<PeerId, std::optional<Lateness::Watch>> holding_;  // Homes, in this attempt.
   List<Drafts> drafts_;

@@ -168,6 +168,27 @@ TEST_F(Forwarding, HoldersThatKeepAnsweringOffersAreNotPinged) {
   EXPECT_EQ(sent(wire::NodePing::kKind), 0U);
 }
 
+TEST_F(Forwarding, AScatterProbesItsManyHomesOnlyOnceANodeIsSuspectAndStillHasOneTimeout) {
+  constexpr int kNodes = 40;
+  begin(kNodes);
+  Items<wire::Scatter> homes;
+  for (int number = 1; number < kNodes; ++number) homes.push_back({node(number)});
+  say(wire::Scatter{.tag = ++tag_, .booking = wire::Scatter::Booking::kNever, .job = job_}, homes);
+  cluster_->sent.clear();
+  cluster_->pass(kTimeout / 2);
+  EXPECT_EQ(sent(wire::NodePing::kKind), 0U);
+
+  for (int number = 1; number < kNodes; ++number) (*cluster_)[number].is_paused = true;
+  Transfer& transfer = founder().core().transfer();
+  const Detector::Watch first(transfer.detector(), {transfer.peers().id_of(node(kHome))});
+  const Time began = cluster_->now();
+  const PeerId last = transfer.peers().id_of(node(kNodes - 1));
+  while (!transfer.detector().has_timed_out(last, began)) {
+    ASSERT_FALSE(transfer.detector().has_timed_out(first.node(), began));
+    cluster_->pass(tick_length(kTimeout));
+  }
+}
+
 TEST_F(Forwarding, ASilentPartnerCostsOnePutAFewRoundTripsAndLeavesNoSurplus) {
   begin(5);
   const int partner = finish(seal(kHome));
