@@ -66,7 +66,8 @@ std::optional<Partners::Choice> Partners::choose(std::span<const Choice> asked,
                          (lateness_.was_slow(node) && partner.open_bytes > 0) ||
                          (!has_turn && sits_out(member));
     const bool is_spared = spares_scatterers && cluster_.peers.is_scattering(node);
-    const std::tuple rank{is_crowded, is_slow, is_spared, !has_turn, partner.open_bytes, seen, node};
+    const std::tuple rank{is_crowded,         is_slow, is_spared, !has_turn,
+                          partner.open_bytes, seen,    node};
     if (!best || rank < *best) best = rank;
     return has_turn && !is_slow && !is_crowded && !is_spared;
   });

@@ -55,7 +55,7 @@ Reports::Feed& Reports::feed_to_steward(OwnerId id, Held& held) {
   const bool is_owner = cluster_.peers.address(steward) == cluster_.shares.find(id)->owner_node;
   if (is_owner && !held.has_had_copies) {
     feed.term = wire::kFirstTerm;
-    feed.omits_puts = steward == kSelf || feed.to.incarnation != 0;
+    if (steward == kSelf || feed.to.incarnation != 0) feed.omits_puts_from = 0;
   } else {
     feed.must_speak = true;
   }
@@ -84,7 +84,7 @@ void Reports::on_changed(Share& share) {
     const std::array<std::uint64_t, 1> just{number};
     if (share.is_freed(number)) cluster_.tools.transfer.drop_freed(share.id, just);
     for (Feed& feed : held.feeds) {
-      if (feed.term == wire::kNoTerm || (is_put && feed.omits_puts)) continue;
+      if (feed.term == wire::kNoTerm || (is_put && number >= feed.omits_puts_from)) continue;
       add_change(feed, number);
       const Copy* copy = is_pressing ? nullptr : cluster_.store.find({share.id, number});
       is_pressing = is_pressing || !share.damaged.empty() || (copy != nullptr && copy->primary);
@@ -153,8 +153,9 @@ void Reports::send(Share& share, Feed& feed) {
     feed.changes.pop_back();
     if (feed.is_to_heir && share.provisional.contains(feed.sent.back()))
       holdings.back().change = wire::Change::kGone;
-    // The steward then forgets this home, though a scatter may still be on its way here.
-    if (holdings.back().change == wire::Change::kGone) feed.omits_puts = false;
+    // The steward then forgets this home, though that object's scatter may still be on its way.
+    if (holdings.back().change == wire::Change::kGone)
+      feed.omits_puts_from = std::max(feed.omits_puts_from, feed.sent.back() + 1);
   }
   feed.must_speak = false;
   if (!feed.has_news()) {

@@ -51,9 +51,9 @@ class Reports {
     std::size_t distinct_changes = 0;  // The size of `changes` after its last deduplication.
     std::uint64_t call = 0;            // The latest roll call,
     std::uint64_t answered_call = 0;   // and the latest that has been answered in full.
+    std::uint64_t omits_puts_from = UINT64_MAX;  // A number. The founder has recorded those.
     bool must_speak = false;
     bool is_anew = false;
-    bool omits_puts = false;
     bool is_to_heir = false;
     bool is_repeated = false;  // Since the steward's last answer.
     bool is_pressing = false;  // Some news is to follow that answer at once.

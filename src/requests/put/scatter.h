@@ -58,7 +58,7 @@ class Scatter final : public Request,
 
   Watchlist watchlist_{transfer_, context_.now};
   std::vector<Address> unwatched_;  // Homes that are not in the watchlist yet.
-  std::vector<PeerId> failed_;  // Failed destinations that the worker has yet to be told of.
+  std::vector<PeerId> failed_;      // Failed destinations that the worker has yet to be told of.
   std::map<PeerId, std::optional<Lateness::Watch>> holding_;  // Homes, in this attempt.
   List<Drafts> drafts_;
   wire::CallNumber number_ = 0;

@@ -120,6 +120,19 @@ TEST_F(Forwarding, AReadAtTheHomeIsNotReported) {
   EXPECT_EQ(sent(wire::Holdings::kKind), 0U);
 }
 
+TEST_F(Forwarding, AHomeReportsAPutThatItHasCalledGoneAndNoLaterOne) {
+  begin(2);
+  const Ref first = seal(kHome);
+  finish(first);
+  Shares& shares = (*cluster_)[kHome].core().transfer().roster().shares();
+  shares.note_change({first.id.owner, first.id.number + 1});
+  for (const std::size_t reports : {1U, 2U, 2U}) {
+    cluster_->pass(tick_length(kTimeout));
+    EXPECT_EQ(sent(wire::Holdings::kKind), reports);
+    finish(seal(kHome));
+  }
+}
+
 TEST_F(Forwarding, APutOfThreeCopiesUsesThreeRacksAndNoCommit) {
   begin(9, 3, 3);
   for (const int home : {kFounder, kHome}) {
