@@ -3,8 +3,8 @@
 namespace plasmid {
 namespace {
 
-// At least one reader in this many is served here and becomes the new relay, so that no relay is
-// swamped in turn. A reader that was only referred may not have the object yet.
+// One reader in this many is served here and becomes the new relay, so that no relay is swamped in
+// turn. A reader that was only referred may not have the object yet.
 constexpr std::uint32_t kReadersForRelay = 64;
 constexpr std::size_t kMostDemands = 65536;
 
@@ -13,15 +13,6 @@ constexpr std::size_t kMostDemands = 65536;
 // A relay may still be waiting for the object. To try it costs the reader a round trip, which is
 // less than the holder's queue would.
 std::optional<PeerId> Referrals::relay_for(PeerId reader, const Copy& copy, std::uint64_t window) {
-  const std::optional<PeerId> relay = choose(reader, copy, window);
-  if (!relay) served_ += std::max(copy.size, kPacketCost);
-  return relay;
-}
-
-// No relay is given more to send than this node has lately sent itself. So N readers of one object
-// share about the root of 2N relays, and a holder of many popular objects serves few copies of
-// each.
-std::optional<PeerId> Referrals::choose(PeerId reader, const Copy& copy, std::uint64_t window) {
   if (copy.was_sent()) pressure_ += std::max(copy.size, kPacketCost);
   const bool is_small = copy.layout().is_small();
   const bool is_swamped = pressure_ >= std::min(context_.settings.swamped_bytes, 2 * window);
@@ -31,10 +22,7 @@ std::optional<PeerId> Referrals::choose(PeerId reader, const Copy& copy, std::ui
   if (demand->relay == kSelf) demand->relay = reader;
   const PeerId relay = demand->relay;
   if (!is_swamped || relay == reader || detector_.is_suspect(relay)) return std::nullopt;
-  const bool has_enough = ++demand->requests == kReadersForRelay ||
-                          demand->requests * std::max(copy.size, kPacketCost) > served_;
-  if (has_enough) demand->requests = 0;
-  return has_enough ? std::nullopt : std::optional(relay);
+  return ++demand->requests % kReadersForRelay == 0 ? std::nullopt : std::optional(relay);
 }
 
 Referrals::Demand* Referrals::note_request(const ObjectId& id) {
@@ -60,7 +48,6 @@ void Referrals::tick() {
   });
   shrink_if_sparse(demands_);
   pressure_ = idle() ? 0 : pressure_ / 2;
-  served_ = idle() ? 0 : served_ / 2;
 }
 
 }  // namespace plasmid

@@ -37,7 +37,6 @@ class Referrals {
     Ticks last_request = 0;
   };
 
-  std::optional<PeerId> choose(PeerId reader, const Copy& copy, std::uint64_t window);
   Demand* note_request(const ObjectId& id);  // Null if there is no room for it.
 
   const Context& context_;
@@ -45,7 +44,6 @@ class Referrals {
   HeapBudget& heap_;
   Map<ObjectId, Demand> demands_;  // An object that is read once has one only in a swamped holder.
   std::uint64_t pressure_ = 0;     // The bytes asked for again. It halves at each tick.
-  std::uint64_t served_ = 0;       // The bytes that were not referred. So does this.
 };
 
 }  // namespace plasmid
