@@ -54,7 +54,7 @@ void Download::take_from(PeerId holder) {
   setback_.reset();  // The fetch would blame this holder for what the last one said.
   if (std::exchange(has_started_, true) || swarm() != nullptr) is_referable_ = false;
   if (swarm() != nullptr) return tools_.swarms.turn_to(*swarm(), holder);
-  if (!copy_->layout().is_small()) {
+  if (is_popular_ || !copy_->layout().is_small()) {
     return tools_.swarms.start(std::array<Swarm::Member*, 1>{this}, holder, lane());
   }
   aim_at(holder, tools_.peers.links());
@@ -78,6 +78,12 @@ void Download::pause() {
 
 void Download::go_alone() {
   if (swarm() != nullptr && swarm()->is_shared()) leave_swarm();
+}
+
+void Download::note_popularity() {
+  if (!copy_->layout().is_small()) return;
+  is_popular_ = true;
+  change_lane(Lane::kSmallReads);
 }
 
 Range Download::range_of(std::uint32_t block) const {

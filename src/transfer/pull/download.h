@@ -68,6 +68,8 @@ class Download final : public ListHook<Download>, private Want, public Swarm::Me
   void pause();
   // Leaves a shared swarm, for one of its own.
   void go_alone();
+  // From the next take_from() on it has a swarm of its own, even if it is small.
+  void note_popularity();
   // Whether a Referral may be followed: only once, and not after a bad block or a change of holder.
   bool take_referral() { return std::exchange(is_referable_, false); }
 
@@ -94,6 +96,7 @@ class Download final : public ListHook<Download>, private Want, public Swarm::Me
   Pin copy_;
   std::uint32_t missing_blocks_;
   bool is_referable_;
+  bool is_popular_ = false;
   bool has_started_ = false;
   bool has_insisted_ = false;
   ErrorCode failure_ = ErrorCode::kCancelled;

@@ -285,7 +285,9 @@ void Fetcher::on_referral(PeerId peer, const wire::Referral& referral) {
   fetch->recovery.reset();
   fetch->download->go_alone();
   const PeerId relay = peers_.id_of(referral.relay);
-  if (!Layout(fetch->ref.size).is_small() || !is_healthy(relay)) return rely_on(*fetch, peer);
+  if (relay == peer) fetch->download->note_popularity();
+  if (relay == peer || !Layout(fetch->ref.size).is_small() || !is_healthy(relay))
+    return rely_on(*fetch, peer);
   recovery_of(*fetch).referrer.emplace(detector_, Party{peer});
   rely_on(*fetch, relay);
 }

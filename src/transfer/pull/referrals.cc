@@ -7,6 +7,8 @@ namespace {
 // turn. A reader that was only referred may not have the object yet.
 constexpr std::uint32_t kReadersForRelay = 64;
 constexpr std::size_t kMostDemands = 65536;
+// A relay's readers should take it no longer than so many of this node's windows.
+constexpr std::uint64_t kWindowsForRelay = 16;
 
 }  // namespace
 
@@ -19,6 +21,10 @@ std::optional<PeerId> Referrals::relay_for(PeerId reader, const Copy& copy, std:
   Demand* demand = copy.was_sent() || (is_swamped && is_small) ? note_request(copy.id) : nullptr;
   if (demand == nullptr) return std::nullopt;
   if (!is_small) return demand->requests++ > 0 ? std::optional(kSelf) : std::nullopt;
+  // A swarm costs each reader several connections, so it is only for what is most of the load.
+  const bool is_most = 2 * ++demand->readers * copy.size >= pressure_;
+  if (is_swamped && is_most && kReadersForRelay * copy.size > kWindowsForRelay * window)
+    return kSelf;
   if (demand->relay == kSelf) demand->relay = reader;
   const PeerId relay = demand->relay;
   if (!is_swamped || relay == reader || detector_.is_suspect(relay)) return std::nullopt;
@@ -47,6 +53,7 @@ void Referrals::tick() {
     return context_.ticks - entry.second.last_request > kAskAfter;
   });
   shrink_if_sparse(demands_);
+  for (auto& [id, demand] : demands_) demand.readers /= 2;
   pressure_ = idle() ? 0 : pressure_ / 2;
 }
 

@@ -2,8 +2,8 @@
 // that it has served before, it refers each reader to an earlier reader of that object.
 //
 // A referral is only a hint. If the other node cannot help, the reader comes back and is not
-// referred again. The reader of a large object goes to that object's swarm instead.
-// See journal/shared-swarms.md.
+// referred again. The reader of a large object goes to that object's swarm instead. So does that of
+// a small one, if it is most of a slow link's load. See journal/shared-swarms.md.
 #pragma once
 
 #include <optional>
@@ -21,9 +21,8 @@ class Referrals {
   Referrals(const Context& context, const Detector& detector, HeapBudget& heap)
       : context_(context), detector_(detector), heap_(heap) {}
 
-  // The node to refer this reader to, or nothing if the reader should be served here. For a large
-  // object it is kSelf, which stands for that object's own swarm. `window` is the sender's: a slow
-  // link is swamped by less.
+  // The node to refer this reader to, or nothing if the reader should be served here. kSelf stands
+  // for that object's own swarm. `window` is the sender's: a slow link is swamped by less.
   std::optional<PeerId> relay_for(PeerId reader, const Copy& copy, std::uint64_t window);
   void on_delivered(PeerId reader, const Copy& copy);
 
@@ -34,6 +33,7 @@ class Referrals {
   struct Demand {
     PeerId relay = kSelf;
     std::uint32_t requests = 0;
+    std::uint32_t readers = 0;  // It halves at each tick, as the pressure does.
     Ticks last_request = 0;
   };
 

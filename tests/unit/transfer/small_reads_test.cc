@@ -56,6 +56,29 @@ TEST_F(SmallReads, ASwampedHolderPassesMostReadersOn) {
   EXPECT_FALSE(pieces_[peer(501)].at(0).is_missing());
 }
 
+TEST_F(SmallReads, AnObjectThatIsMostOfASlowLinksLoadIsLeftToItsSwarm) {
+  const Ref popular = ref_of(1, 200 * kKiB);
+  add_copy(popular);
+  for (int reader = 1; reader <= 20; ++reader) {
+    hear(reader, encoded(wire::Grant{popular.id, 0, 200 * kKiB, 0, 1}));
+    if (!pieces_[peer(reader)].at(0).is_missing()) hear(reader, encoded(wire::Ack{1}));
+  }
+  EXPECT_EQ(take<wire::Referral>(sent_to(20)).at(0).relay, node(0));
+}
+
+TEST_F(SmallReads, AReaderThatIsReferredToTheSwarmSubscribes) {
+  for (const std::uint64_t size : {std::uint64_t{0}, 200 * kKiB}) {
+    const Ref popular = ref_of(size + 1, size);
+    hear_worker(encoded(wire::Get{size + 1}, {popular}));
+    sent_to(1).clear();
+    hear(1, encoded(wire::Referral{popular.id, node(1)}));
+    land(1, {.holds = wire::Holds::kReferred});
+    Buffer sent = sent_to(1);
+    EXPECT_THAT(take<wire::Subscribe>(sent), SizeIs(1));
+    EXPECT_THAT(take<wire::Grant>(sent_to(1)), IsEmpty());
+  }
+}
+
 // A get of one small object from each of many nodes.
 class ThinGather : public CoreFixture {
  protected:
