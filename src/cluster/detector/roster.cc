@@ -11,9 +11,33 @@ using membership::State;
 
 namespace {
 
-wire::RosterEntry entry_for(const Member& member, const membership::Membership& own) {
+// Those in which most members are suspects, while few elsewhere are. Overload picks no rack.
+Set<wire::Rack> failed_racks(std::span<const Member> members) {
+  struct Count {
+    std::size_t present = 0;
+    std::size_t suspects = 0;
+  };
+  Count all;
+  Map<wire::Rack, Count> racks;
+  for (const Member& member : members) {
+    if (member.is_absent()) continue;
+    for (Count* count : {&all, &racks[member.record.rack]}) {
+      ++count->present;
+      if (member.state() == State::kSuspect) ++count->suspects;
+    }
+  }
+  Set<wire::Rack> failed;
+  for (const auto& [rack, count] : racks) {
+    if (rack != wire::Rack{} && count.suspects > std::max<std::size_t>(count.present / 2, 2) &&
+        4 * (all.suspects - count.suspects) < all.present - count.present) {
+      failed.insert(rack);
+    }
+  }
+  return failed;
+}
+
+wire::RosterEntry entry_for(const Member& member, bool is_excused) {
   using wire::Health;
-  const bool is_excused = own.is_overloaded() || own.is_congested(member.record.address);
   const Health suspect = is_excused ? Health::kSuspect : Health::kSilent;
   const Health health = member.is_absent()                   ? Health::kAbsent
                         : member.state() == State::kDraining ? Health::kDraining
@@ -75,6 +99,7 @@ Roster::News Roster::flush(std::uint64_t free_bytes) {
     const std::optional<PeerId> peer = peers_.find(address);
     if (peer && peer != kSelf) news.peers.push_back(*peer);
   }
+  if (has_excused_any_ && !is_busy()) refresh_at_ = context_.now;
   unrefreshed_.insert(news.peers.begin(), news.peers.end());
   news.has_changed = refresh_at_ <= context_.now && refresh();
   return news;
@@ -105,10 +130,17 @@ bool Roster::refresh() {
   std::vector<Address> closed;
   std::vector<wire::RosterEntry> entries;
   const std::size_t were_gone = std::exchange(gone_, 0);
-  for (const Member& member : membership_.members()) {
+  const std::vector<Member> members = membership_.members();
+  const Set<wire::Rack> failed = is_busy() ? failed_racks(members) : Set<wire::Rack>();
+  has_excused_any_ = false;
+  for (const Member& member : members) {
     if (member.state() == State::kGone) ++gone_;
     if (member.state() == State::kGone) continue;
-    entries.push_back(entry_for(member, membership_));
+    const bool is_excused =
+        member.state() == State::kSuspect && is_busy() && !failed.contains(member.record.rack);
+    has_excused_any_ = has_excused_any_ || is_excused;
+    entries.push_back(
+        entry_for(member, is_excused || membership_.says_it_is_slow(member.record.address)));
     (member.state() < State::kDraining ? nodes : closed).push_back(member.record.address);
   }
   nodes.insert(nodes.end(), closed.begin(), closed.end());

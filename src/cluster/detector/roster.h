@@ -85,6 +85,7 @@ class Roster final : private membership::ViewLinks {
   Buffer& outbox(const membership::ViewLink& link) override;
   void close(const membership::ViewLink& link) override { peers_.links().disconnect(id_of(link)); }
   void count_everyone();
+  bool is_busy() const { return membership_.is_overloaded() || membership_.is_congested(self()); }
   PeerId id_of(const membership::ViewLink& link);
   membership::ViewLink view_link(PeerId link) const {
     return {peers_.address(link), !is_caller_link(link)};
@@ -98,6 +99,7 @@ class Roster final : private membership::ViewLinks {
   std::uint64_t present_lives_ = 0;
   std::size_t closed_ = 0;
   std::size_t gone_ = 0;
+  bool has_excused_any_ = false;  // A suspect, because this node was busy.
   Ring ring_;
   std::uint32_t first_partner_ = 0;
   std::uint64_t version_ = 0;

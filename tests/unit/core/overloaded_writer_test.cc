@@ -84,6 +84,31 @@ TEST_F(OverloadedReader, WaitsForAHomeThatMayOnlyLackACore) {
   EXPECT_FALSE(asks_the_second_holder());
 }
 
+TEST_F(OverloadedWriter, ExcusesASuspectOnlyWhileItIsOverloaded) {
+  const Roster& roster = transfer_.roster();
+  cluster_[kHome].is_paused = true;
+  while (!roster.view().find(node(kHome))->lingers) {
+    for (const bool is_paused : {true, false}) {
+      cluster_[0].is_paused = is_paused;
+      cluster_.pass(tick_length(kLongTimeout) * (is_paused ? 2 : 1) / 5);
+    }
+  }
+  ASSERT_EQ(roster.ring().find(node(kHome))->health, wire::Health::kSuspect);
+  cluster_.pass_until(kLongTimeout, [&] { return !roster.membership().is_overloaded(); });
+  EXPECT_EQ(roster.ring().find(node(kHome))->health, wire::Health::kSilent);
+}
+
+TEST(SilentRack, IsNotExcusedByANodeThatIsCongested) {
+  Cluster cluster(20, {.racks = 4});
+  cluster.pass(kTimeout);
+  Roster& roster = cluster[0].core().transfer().roster();
+  for (int dials = 0; dials < 64; ++dials) roster.membership().note_slow_connection();
+  for (const int number : {1, 2, 5, 9, 13, 17}) cluster[number].is_paused = true;
+  cluster.pass(kTimeout / 2);
+  EXPECT_EQ(roster.ring().find(node(1))->health, wire::Health::kSilent);
+  EXPECT_EQ(roster.ring().find(node(2))->health, wire::Health::kSuspect);
+}
+
 TEST(SilentRack, KeepsAWriterWaitingOnlyOnce) {
   constexpr int kRacks = 4;
   Cluster cluster(20, {.racks = kRacks, .timeout = std::chrono::seconds(60)});
