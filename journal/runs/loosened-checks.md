@@ -109,3 +109,7 @@ The last frees now wait for that, and must then take effect as before. Nobody el
 ## A freed object, on a node that is cut off
 At 7701f716 the fault test once found no cause for an `ObjectLost`. The object was detached, and had been freed 1.7 s before. The reader's node had cached it, and was now cut off from all others. The checker still counted that copy.
 For a while it allowed this error for a freed, detached object on a node that reaches no other. The checker had been right: [the node should have known](../bugs/store-shares-shared-eight-tombstones.md). That is fixed, and the excuse is gone.
+
+## Made-up names of datasets
+In seed 20004001179 the workload freed the made-up name of a put that had got no number, and the answer was `InvalidArgument`, which is true. The check allowed that only if the name seemed mistyped, which this one by chance did not.
+It now allows it for just those names that no node has given. That takes back the excuse for [a founder that was never admitted](../bugs/jobs-unadmitted-founder-was-foreign.md), which the catalog now knows.

@@ -80,8 +80,6 @@ void DatasetChecks::on_reply(OwnerId worker, const wire::Message& message) {
   if (const auto rejected = message.as<wire::Rejected>()) code = ErrorCode(rejected->code);
   if (const auto done = message.as<wire::Done>()) {
     code = done->items.empty() ? ErrorCode::kStoreFull : done->items.front().failure.code;
-    if (call.kind == Call::Kind::kPut && !done->items.empty())
-      call.dataset.was_put_unjoined = done->items.front().failure.cause == Cause::kNotJoined;
   }
   const bool has_failed = code != ErrorCode{};
   const bool needs_copies = call.kind == Call::Kind::kPut && call.dataset.key.copies > 1;
@@ -217,11 +215,9 @@ void DatasetChecks::judge_failure(const Call& call, ErrorCode code) {
         (is_away(run_.scenario.catalog()) && count_sound_nodes(call) < run_.scenario.nodes) ||
         outages_.longest_break(own, call.start) >= run_.scenario.timeout / 2;
   } else if (call.kind == Call::Kind::kFree) {
-    // A put that got no number has only the name that the workload made up. Nor does the catalog
-    // know the numbers of a node that it has never admitted.
-    const bool is_made_up = !dataset.is_named && (wire::named_by(dataset.key).seems_mistyped() ||
-                                                  dataset.was_put_unjoined);
-    has_cause = code == ErrorCode::kInvalidArgument ? is_made_up : is_away(run_.scenario.catalog());
+    // A put that got no number has only the name that the workload made up.
+    has_cause = code == ErrorCode::kInvalidArgument ? !dataset.has_number
+                                                    : is_away(run_.scenario.catalog());
   }
   if (has_cause) return;
   run_.violate(call.kind == Call::Kind::kOpenPath ? "10c path opens" : "10d no false error",

@@ -20,6 +20,7 @@ void DatasetCalls::put(DatasetRecord& dataset) {
     const auto numbers = reply.as<wire::ShareNumbers>();
     if (!numbers) return;
     dataset.key = wire::name_of({numbers->share, numbers->first}, address_of(client_.node()));
+    dataset.has_number = true;
     ask(dataset, true);
   });
   wire::append(client_.outbox(), wire::AskShare{tag, wire::kDatasetJob, dataset.key.copies, 1});

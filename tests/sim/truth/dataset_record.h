@@ -30,9 +30,9 @@ struct DatasetRecord {
   wire::DatasetKey key;  // That of a put changes once, when its node has given it a number.
   Content content;
   bool is_named = false;
-  bool was_put_unjoined = false;  // Its put raised, because its node had not joined.
-  Time saved = kNever;            // When its put's node reported success.
-  bool is_free_asked = false;     // Or its put was withdrawn.
+  bool has_number = false;     // From a node, in place of the name that was made up.
+  Time saved = kNever;         // When its put's node reported success.
+  bool is_free_asked = false;  // Or its put was withdrawn.
   // When a free succeeded, or its put was withdrawn, and the node that must see to that.
   Time ended = kNever;
   NodeId ended_on = 0;
