@@ -1,5 +1,6 @@
 #include "requests/get/read.h"
 
+#include "base/check.h"
 #include "jobs/jobs.h"
 
 namespace plasmid {
@@ -105,7 +106,7 @@ void Read::begin_again() {
 Allocated Read::try_allocate() {
   const Allocated taken = take_room_alone(reader_->tools().store);
   taken ? begin(*reader_) : monitor(*reader_);
-  return taken;
+  return failure ? Allocated() : taken;  // Its owner may have failed it just now.
 }
 
 bool Read::give_up() {
@@ -169,6 +170,7 @@ WaitReason Read::wait_reason() const {
 }
 
 void Read::settle(const Failure& result) {
+  check(!failure, "a read settles once");
   is_monitoring_ = false;
   stop_waiting();
   Leases::Waiter::unlink();
