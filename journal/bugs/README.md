@@ -449,6 +449,7 @@ These have no fix, and are in the [failure model](../../docs/guarantees.md#failu
 - [A list could raise for a cut of under half a timeout](jobs-lists-waited-for-a-dropped-answer.md)
 - [`locations` raised for a brief cut, and `locations_many` waited anew for each window](jobs-locations-raised-early-and-late.md)
 - [`locations` gave an empty list just after the only holder had returned](jobs-locations-was-empty-after-a-thaw.md)
+- [`locations` went on naming a node that had left](owners-locations-named-a-leaver.md)
 - [A read that settled twice crashed its node](transfer-read-settled-twice.md)
 - [A scatter failed if a home restarted before the second copy](jobs-scatter-fails-for-a-restarted-home.md)
 - [A count of detached objects was short if a node was cut off before it had joined](jobs-unjoined-node-saved-unannounced.md)

@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "jobs/jobs.h"
+#include "requests/owners/owner_request.h"
 #include "requests/store_full.h"
 
 namespace plasmid::jobs {
@@ -249,7 +250,7 @@ void LocateCall::on_answer(PeerId from, const wire::Recorded& /*recorded*/) {
 
 std::vector<wire::Whereabouts> LocateCall::with_claims(std::span<const wire::Whereabouts> found,
                                                        std::size_t answered) const {
-  std::vector<wire::Whereabouts> items(found.begin(), found.end());
+  std::vector<wire::Whereabouts> items = without_the_gone(found, cluster_.roster.view());
   std::vector<bool> is_left_out(answered, true);
   for (const wire::Whereabouts& item : found) {
     if (item.index < answered) is_left_out[item.index] = false;

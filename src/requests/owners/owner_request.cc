@@ -66,13 +66,30 @@ void FreeRequest::on_party_failed(const Failure& failure) {
   finish(failure.cause == Cause::kEnded ? Failure{} : failure);
 }
 
+std::vector<wire::Whereabouts> without_the_gone(std::span<const wire::Whereabouts> holders,
+                                                const membership::View& view) {
+  const auto is_gone = [&](const wire::Whereabouts& at) {
+    const membership::Member* member = view.find(at.holder);
+    return member != nullptr && member->state() == membership::State::kGone;
+  };
+  std::vector<wire::Whereabouts> left(holders.begin(), holders.end());
+  if (std::ranges::none_of(left, is_gone)) return left;
+  Set<std::uint16_t> held;
+  for (const wire::Whereabouts& at : left) {
+    if (!is_gone(at)) held.insert(at.index);
+  }
+  std::erase_if(left, [&](const auto& at) { return is_gone(at) && held.contains(at.index); });
+  return left;
+}
+
 void LocateRequest::ask() {
   transfer_.peers().send(owner_node_, wire::Locate{{route_.owner}, number_}, objects_);
 }
 
 void LocateRequest::on_answer(const wire::In<wire::Located>& located) {
   forget();
-  wire::append(outbox(), wire::Holders{tag_, located.answered}, located.items);
+  wire::append(outbox(), wire::Holders{tag_, located.answered},
+               without_the_gone(located.items, transfer_.roster().view()));
   mark_answered();
 }
 

@@ -54,6 +54,11 @@ class FreeRequest final : public OwnerRequest {
   std::vector<std::uint64_t> objects_;
 };
 
+// An owner watches no holder of mere cache, and so goes on naming one that has left. An object's
+// only holder stays, since the view may not have heard of a new life at that address.
+std::vector<wire::Whereabouts> without_the_gone(std::span<const wire::Whereabouts> holders,
+                                                const membership::View& view);
+
 class LocateRequest final : public OwnerRequest {
  public:
   LocateRequest(Worker& worker, wire::Tag tag, const wire::In<wire::Locate>& locate)

@@ -109,6 +109,22 @@ TEST_F(OnlyHolder, MayBeAnyMemberThatTheCallerCannotReach) {
   EXPECT_THAT(cluster_[caller_].located, ElementsAre(node(heir_)));
 }
 
+TEST(Leavers, AreNotNamedForWhatTheyHadCached) {
+  Cluster cluster(kMembers);
+  cluster.pass(kTimeout);
+  ASSERT_EQ(cluster.put(0, key_of(1)), kSuccess);
+  ASSERT_EQ(cluster.read(1, key_of(1)), kSuccess);
+  cluster.pass(kTimeout);
+  cluster[1].core().membership().leave();
+  cluster.settle();
+  cluster.kill(1);
+  cluster.pass(2 * kTimeout);
+  const wire::Named named = wire::named_by(cluster.name_for(key_of(1)));
+  cluster[2].say(wire::Locate{named.share, kCall}, Items<wire::Locate>{named.number});
+  ASSERT_EQ(cluster.finish(2, kCall), kSuccess);
+  EXPECT_THAT(cluster[2].located, ElementsAre(node(0)));
+}
+
 TEST(Founders, ThatWereAwayHearOfAFreeThoughAllOthersHaveRestarted) {
   Cluster cluster(8);
   ASSERT_EQ(cluster.put(0, key_of(1)), kSuccess);
