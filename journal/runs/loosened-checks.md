@@ -94,17 +94,21 @@ The tester's own changes to the promise check's rules are in [that run](promise-
 - **`idle-things`** counts a call of the allocator as one step, since one such call took 6,500. With `--seed 3` its tick still differs by 4,300 instructions, and with `--seed 1` by as many the other way. So some periodic work seems to fall into the counted tick or not, which is not traced. The next commits moved that into the seed that the tests run. So it now has 3,700 things instead of 1,200, and still allows under two instructions for each.
 
 ## A second reading, up to 1e04b283
-An independent reviewer (a model) read every relaxed check since 7203773b. It judged all but these three as strict, or rightly looser. **They are not yet tightened.**
+An independent reviewer (a model) read every relaxed check since 7203773b. It judged all but these three as strict, or rightly looser. Another tester (a model) then tightened them. The first two have cases in the self-test, which the old rules let pass.
 
-| Change | What it would hide |
-|---|---|
-| a3e592f4: a restarted home counts as failed without any cut | A reachable home that loses a confirmed object |
-| ee1bf71d: any host that is not listed counts as suspect in `locations` | A put with two copies that is confirmed with one |
-| e1168c03: a series with no file of results passes | A figure with no runs behind it |
+| Change | What it would hide | Now |
+|---|---|---|
+| a3e592f4: a restarted home counts as failed without any cut | A reachable home that loses a confirmed object | A node that has run since the put counts only if it was cut off or frozen, whether or not it has joined |
+| ee1bf71d: any host that is not listed counts as suspect in `locations` | A put with two copies that is confirmed with one | Only if an heir may be answering, and the silence began after the put did. Nor does a node count that was dead or frozen for the whole put, which was an older hole |
+| e1168c03: a series with no file of results passes | A figure with no runs behind it | Every series has its runs, or the page says that it is not yet measured |
+
+Both first tries were too narrow, as the next pass showed. A restarted node can hold a second copy as well as a first. And an heir leaves out any suspect holder, and not only the founder.
+
+[The later changes](changed-tests-3.0.md#the-last-changes) have their own verdicts.
 
 ## The fuzzer of datasets
 A holder that has long failed to reach a founder acts as a second steward, and then keeps its frees to itself. We first blamed the heirs that take over at *suspect*. The founder hears of it from the catalog, but in this fuzzer each node has a catalog of its own. An input with a long silence so left two primaries, and passed once the freeing node had heard the founder again.
-The last frees now wait for that, and must then take effect as before. Nobody else has checked this change.
+The last frees now wait for that, and must then take effect as before.
 
 ## A freed object, on a node that is cut off
 At 7701f716 the fault test once found no cause for an `ObjectLost`. The object was detached, and had been freed 1.7 s before. The reader's node had cached it, and was now cut off from all others. The checker still counted that copy.
