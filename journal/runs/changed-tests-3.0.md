@@ -27,3 +27,23 @@ It judged the others from the authors' lists, after comparing the names of all t
 | Simulator: a put without the catalog | May fail if some node was also unsound | **Looser** than "puts into open shares go on". On real nodes, none failed while three of six went |
 | Simulator: a node that has not joined | Its errors are excused | Accepted: a new state, which the manual describes |
 | The promise check | [Its own table](promises-of-3.0.md#the-rules-that-changed) | Written by this tester. [Another reader](second-reading-3.0.md) found seven rules looser, and tightened them |
+
+## The last changes
+A second independent tester (a model), who wrote none of these, read their diffs.
+
+| Tests | Change | Verdict |
+|---|---|---|
+| The fault checker (f312d593) | `ObjectLost` was excused for a freed object on a node that reaches no other | **Looser, and it hid [a bug](../bugs/store-shares-shared-eight-tombstones.md).** It did not even ask that the catalog be out of reach. The excuse is gone, and a story now demands `ObjectFreed` |
+| The fuzzer of datasets (a0ec0469) | The last frees wait up to `2 T` for each founder to be heard | The assertion is the same, and is made even if the wait runs out. Accepted, since the fixture was wrong: no real node has a catalog of its own. This fuzzer no longer covers a last free through an heir |
+| `idle-things` | 3,700 things and not 1,200, in a larger store | Stricter. It allows 7,000 more instructions and not 2,000, but the slope is the same, and a tick's noise of 4,300 now hides 1.2 for each thing and not 4.3. There is a dataset for every ten things, so a loop of under 20 instructions over those passes, as before |
+| The runs of `writes` | One is enough, if the page says so | **Looser,** and below the three runs that any figure should have. The page is honest about it, and the test fails once that sentence goes |
+| `test_leaving_jobs.py` | The connection is shown to be lost before the restart, and not after it | As strict. Leaving the job is still the first call to the new node |
+| ProxyStore's threads that connect again | The stand-in for `connect` passes on all arguments | As strict |
+| The files that a save leaves (e275abfc) | One more, the spare manifest | As strict. The list is still exact |
+| Simulator: a free may raise `InvalidArgument` | Only if the put never got a number | Stricter for the numbers of a node that has not joined. Any other such name was made up by the workload |
+| Simulator: `locations` | An empty answer is wrong while a member has a copy | Stricter |
+| Simulator: `last-copies` | A third of its seeds play a new script | As strict, with a third fewer seeds of the old one |
+| A scatter whose home restarts | No longer expected to fail | Stricter |
+| The README's shell example | Runs without a copy of `examples` | Stricter |
+
+That tester also changed rules of two checkers, which [its own page](promise-check-3.0.md#the-rules-that-were-mended) lists. Nobody else has read those.
