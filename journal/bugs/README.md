@@ -630,6 +630,7 @@ These have no fix, and are in the [failure model](../../docs/guarantees.md#failu
 - [Pages that a device held were counted twice against the heap](store-held-pages-counted-twice.md)
 
 ## Transfers and failure detection
+- [A long call's lookout stopped after an owner had ended](transfer-lookout-kept-dropped-questions.md)
 - [A node dialed a vanished machine for an hour, about a copy that it no longer had](transfer-vanished-owner-was-probed-for-nothing.md)
 - [After a cut, pongs put off an error while the answer that it needed was stuck](transfer-answer-stuck-after-a-cut.md)
 - [An error waited for a dead node that had only been chosen to get a copy](transfer-awaited-a-node-that-never-had-a-copy.md)

@@ -53,8 +53,10 @@ void Lookout::tick() {
     has_trouble = has_trouble || holders.are_silent;
     has_failures_ = has_failures_ || holders.have_failed;
   }
+  // The questions to an owner that has ended are dropped unanswered.
   boost::unordered::erase_if(open_, [this](const auto& entry) {
-    return entry.second->is_open() && !wait_on(*entry.second);
+    Item& item = *entry.second;
+    return item.is_open() ? !wait_on(item) : !item.ListHook<Item>::is_linked();
   });
   if (next_ == count_ && (has_trouble || thorough_at_ <= context_.ticks)) {
     next_ = 0;

@@ -115,6 +115,29 @@ TEST_F(LaterSlice, SearchesNoMoreForWhatItsCallHasLost) {
   EXPECT_EQ(take_error(), ErrorCode::kObjectLost);
 }
 
+TEST_F(LateErrors, AStreamLooksOnAfterTheEndOfAnOwnerThatOwedItLists) {
+  constexpr OwnerId kEnding{8};
+  add(10'000, 4 * kKiB, 2);
+  add(20'000, 1, 4);
+  for (Ref& ref : refs_ | std::views::drop(10'000)) {
+    ref.id.owner = kEnding;
+    ref.owner_node = node(4);
+  }
+  add(1, 1, 3);
+  hear_worker(encoded(wire::Stream{1}, refs_));
+  for (int step = 0; step < 6; ++step) {
+    pass_time(tick_length(kTimeout) / 4);
+    for (int batch = 0; batch < 32; ++batch) {
+      answer_as_holder(2, Holds::kWhole);
+      answer_as_holder(4, Holds::kNothing);
+    }
+  }
+  ASSERT_THAT(take<wire::Lookup>(sent_to(4)), Not(IsEmpty()));
+  hear(4, encoded(wire::OwnerGone{kEnding, 1}));
+  go_on_for_a_timeout(std::nullopt);
+  EXPECT_TRUE(failed_.contains(30'000));
+}
+
 TEST_F(LateErrors, AStreamAsksAHomeAgainAfterItsLinkHasBroken) {
   add(60'000, 4 * kKiB, 2);
   add(1, 1, 3);
