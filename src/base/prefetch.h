@@ -2,23 +2,11 @@
 #pragma once
 
 #include <cstddef>
-#include <cstdlib>
-#include <span>
-#define KNOB(n)                                             \
-  ([] {                                                     \
-    static const int v = getenv(#n) ? atoi(getenv(#n)) : 0; \
-    return v;                                               \
-  }())
 
 namespace plasmid {
 
 // So many objects take about as long as one miss, and more than a few misses at once gain nothing.
 inline constexpr std::size_t kPrefetchAhead = 4;
-
-inline void prefetch_bytes(std::span<const std::byte> bytes) {
-  constexpr std::size_t kCacheLine = 64;
-  for (std::size_t at = 0; at < bytes.size(); at += kCacheLine) __builtin_prefetch(&bytes[at]);
-}
 
 template <class T>
 void prefetch_all(const T& object) {

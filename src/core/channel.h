@@ -52,7 +52,6 @@ class Channel final : private wire::FrameReader::Sink {
   [[nodiscard]] bool report(SocketRead& read);
 
  private:
-  void preview(Bytes messages) override;
   bool on_message(const wire::Message& message) override {
     return core_.on_peer_message(peer_, message);
   }

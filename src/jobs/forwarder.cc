@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <ranges>
 
-#include "store/warming.h"
-
 namespace plasmid::jobs {
 namespace {
 
@@ -141,10 +139,7 @@ void Forwarder::advance(Batch& batch) {
     return attempt.life.has_value();
   });
   std::ptrdiff_t lacking = 0;
-  for (std::size_t index = 0; Object & object : batch.objects) {
-    if (KNOB(WARM))
-      warm_copies(cluster_.store, index++, batch.objects.size(),
-                  [&](std::size_t at) { return batch.objects[at].ref.id; });
+  for (Object& object : batch.objects) {
     if (!object.answer) continue;
     const Copy* copy = cluster_.store.find(object.ref.id);
     if (object.lacking > 0 && copy != nullptr && copy->is_whole() && !object.answer->is_void) {

@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <ranges>
 
-#include "store/warming.h"
-
 namespace plasmid::jobs {
 
 Reports::Feed* Reports::Held::feed_to(PeerId node) {
@@ -149,11 +147,7 @@ void Reports::send(Share& share, Feed& feed) {
   std::vector<wire::Holding> holdings;
   holdings.reserve(std::min(feed.changes.size(), wire::kMostHoldings));
   feed.sent.reserve(holdings.capacity());
-  const std::size_t count = feed.changes.size();
   while (!feed.changes.empty() && holdings.size() < wire::kMostHoldings) {
-    if (KNOB(WARM))
-      warm_copies(cluster_.store, holdings.size(), count,
-                  [&](std::size_t at) { return ObjectId{share.id, feed.changes[count - 1 - at]}; });
     feed.sent.push_back(feed.changes.back());
     holdings.push_back(describe(share, feed.changes.back()));
     feed.changes.pop_back();

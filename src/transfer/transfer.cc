@@ -56,13 +56,6 @@ bool Transfer::on_message(PeerId link, const wire::Message& message) {
   return on_owner_message(link, message);
 }
 
-void Transfer::warm_for(PeerId peer) {
-  __builtin_prefetch(&peers_.address(peer));
-  detector_.warm_for(peer);
-  receiver_.warm_for(peer);
-  sender_.warm_for(peer);
-}
-
 bool Transfer::on_probe_message(PeerId link, const wire::Message& message) {
   const wire::Cases cases{
       [&](const wire::NodePing& ping) {

@@ -69,7 +69,6 @@ class Transfer {
 
   // Takes what nodes and owners say to a node. False for a breach of the protocol.
   bool on_message(PeerId link, const wire::Message& message);
-  void warm_for(PeerId peer);
   bool on_stripe_message(PeerId link, const wire::Message& message);
   // The link has gone, and all that was on its way with it.
   void on_reset(PeerId link, Cause cause);

@@ -75,7 +75,6 @@ bool FrameReader::start_frame(const FrameHeader& header) {
 bool FrameReader::finish_body() {
   if (checksum_of(body_) != header_.body_check) return false;
   Bytes messages = Bytes(body_).last(header_.message_bytes);
-  sink_.preview(messages);
   while (auto message = take_message(messages)) {
     if (!sink_.on_message(*message)) return false;
   }

@@ -81,8 +81,6 @@ class FrameReader {
  public:
   class Sink {
    public:
-    // Sees all messages of a frame before the first is handled.
-    virtual void preview(Bytes /*messages*/) {}
     // These two return false for a breach of the protocol.
     virtual bool on_message(const Message& message) = 0;
     virtual bool accepts(std::span<const Piece> pieces) = 0;

@@ -13,7 +13,6 @@
 #include <vector>
 
 #include "base/containers.h"
-#include "base/prefetch.h"
 #include "cluster/detector/link_health.h"
 #include "cluster/detector/roster.h"
 
@@ -160,7 +159,6 @@ class Detector {
   // `asked` is when the question that was answered was sent.
   void on_proof(const Party& party, Time asked);
   void on_pong(PeerId link, std::optional<OwnerId> owner, Time asked);
-  void warm_for(PeerId peer) const { prefetch_all(known(peer)); }
   void on_message(PeerId peer);
   void on_read(PeerId peer, std::uint64_t bytes) {
     node_at(peer).link.on_read(bytes, context_.ticks);

@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "store/warming.h"
-
 namespace plasmid {
 namespace {
 
@@ -74,9 +72,7 @@ void RoomClaim::take_step() {
 // What is here is pinned first, so that making room for the rest cannot evict it. A ref that is
 // named twice counts twice, unless the sum is then too much.
 void RoomClaim::pin(std::span<ReadTarget> part) {
-  for (std::size_t index = 0; ReadTarget & target : part) {
-    if (KNOB(WARM))
-      warm_copies(store_, index++, part.size(), [&](std::size_t at) { return part[at].ref.id; });
+  for (ReadTarget& target : part) {
     if (!target.failure) target.copy = store_.pin(target.ref.id);
     if (target.needs_room()) needed_.add(target.ref);
     if (is_absent(target)) ++absent_;

@@ -20,9 +20,6 @@ class Receiver {
   Receiver(const Context& context, Peers& peers, Detector& detector, const Shares& shares,
            Budget& budget);
 
-  void warm_for(PeerId peer) const {
-    if (const Inlet* inlet = find_stable(inlets_, peer)) prefetch_all(*inlet);
-  }
   void queue(Want& want);
   // From grant to landing, lately, for the peer and lane of this want. Zero if none has landed.
   Duration latency_of(const Want& want) const;

@@ -87,9 +87,6 @@ class Sender final : private Server {
   void end_stripes(PeerId peer);
   void on_stripe_reset(PeerId link);
 
-  void warm_for(PeerId peer) const {
-    if (const Outlet* outlet = find_stable(outlets_, peer)) prefetch_all(*outlet);
-  }
   void on_credit(PeerId peer, const wire::Credit& credit);
   // The `held` of a batch of offers that would spend so much. Leases are dated by the last Credit,
   // so a worker's objects need a recent one.
