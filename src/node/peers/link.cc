@@ -105,7 +105,7 @@ void Link::read() {
       if (is_stripe(peer_)) await_rest_of_frame(read.places(), got);
     };
     if (!reading_.run(threads_.core_lock(), receive) || would_block) return;
-    used_at_ = os::now();
+    used_at_ = threads_.core_lock().held_since();
     unanswered_dial_ = false;
     if (got.count > 0 && answered_at_ == Time::min() && !was_accepted()) answered_at_ = used_at_;
     if (got.count <= 0 || !channel_.report(read)) return host_.on_broken(*this);

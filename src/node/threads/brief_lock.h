@@ -9,8 +9,14 @@ namespace plasmid {
 
 class BriefLock {
  public:
+  bool try_lock() {
+    if (is_held_.load(std::memory_order_relaxed) || !mutex_.try_lock()) return false;
+    is_held_.store(true, std::memory_order_relaxed);
+    return true;
+  }
   void lock() {
-    if (!spin()) mutex_.lock();
+    if (spin()) return;
+    mutex_.lock();
     is_held_.store(true, std::memory_order_relaxed);
   }
   void unlock() {
@@ -22,7 +28,7 @@ class BriefLock {
   bool spin() {
     constexpr int kTries = 2000;
     for (int i = 0; i < kTries; ++i) {
-      if (!is_held_.load(std::memory_order_relaxed) && mutex_.try_lock()) return true;
+      if (try_lock()) return true;
 #ifdef __x86_64__
       __builtin_ia32_pause();
 #endif

@@ -23,6 +23,10 @@ constexpr double kShareOfFirstThread = 0.5;
 // Of a core, for moving and deciding. A thread that is often idle is woken for single packets, and
 // contends for the lock. On a crowded machine all takes longer, so it must get that much CPU too.
 constexpr double kBusyThread = 0.75;
+// Each further thread slows the others, in the kernel and at the lock, and so seems to be needed.
+// The waits for the lock show that, and this part of them counts against the work. See
+// journal/time-of-dense.md.
+constexpr double kCostOfWaiting = 0.5;
 constexpr Duration kHelpersStay = std::chrono::seconds(1);
 constexpr Duration kSpareHelperStays = std::chrono::milliseconds(50);
 constexpr std::uint64_t kLeastToDeal = 64 * kKiB;  // Of one link, between two reviews.
@@ -51,6 +55,15 @@ void deal(std::span<LinkLoad> links, std::size_t threads) {
     link->thread = std::ranges::min_element(loads) - loads.begin();
     loads[link->thread] += link->bytes;
   }
+}
+
+std::size_t threads_to_fill(const ThreadTimes& before, const ThreadTimes& now) {
+  const auto work = [](const ThreadTimes& times) {
+    return times.moving + times.holding - (kCostOfWaiting * times.waiting);
+  };
+  const double first = std::min(now.moving / kShareOfFirstThread, 1.0);
+  const double filled = std::max(first, std::min(work(before), work(now)) / kBusyThread);
+  return 1 + static_cast<std::size_t>(std::min(filled, now.running / kBusyThread));
 }
 
 IoThreads::IoThreads(Host& host, os::Poller& first, std::size_t threads)
@@ -96,17 +109,18 @@ std::size_t IoThreads::measure_need(Duration elapsed) {
   const double out = static_cast<double>(std::exchange(written_, 0)) / seconds;
   const double steady_rate =
       std::min(std::max(in, out), std::exchange(last_rate_, std::max(in, out)));
-  const double moving = in_seconds(std::exchange(moving_, {})) / seconds;
   const Duration held = core_lock_.held() - std::exchange(held_, core_lock_.held());
-  const double work = moving + (in_seconds(held) / seconds);
-  const double steady_work = std::min(work, std::exchange(last_work_, work));
+  const Duration waited = core_lock_.waited() - std::exchange(waited_, core_lock_.waited());
   const double cpu_seconds = static_cast<double>(std::clock()) / CLOCKS_PER_SEC;
-  const double cores = (cpu_seconds - std::exchange(cpu_seconds_, cpu_seconds)) / seconds;
+  const ThreadTimes times{
+      .moving = in_seconds(std::exchange(moving_, {})) / seconds,
+      .holding = in_seconds(held) / seconds,
+      .waiting = in_seconds(waited) / seconds,
+      .running = (cpu_seconds - std::exchange(cpu_seconds_, cpu_seconds)) / seconds};
+  const ThreadTimes before = std::exchange(last_times_, times);
   if (in + out < kLeastRateForHelpers || carrying_.size() <= 1) return 1;
   if (steady_rate >= kRateForAllHelpers) return full_size_;
-  const double first = std::min(moving / kShareOfFirstThread, 1.0);
-  const double filled = std::min(std::max(first, steady_work / kBusyThread), cores / kBusyThread);
-  return std::min(full_size_, 1 + static_cast<std::size_t>(filled));
+  return std::min(full_size_, threads_to_fill(before, times));
 }
 
 void IoThreads::review(Time now) {

@@ -24,15 +24,24 @@ namespace plasmid {
 // UnlockedIo.
 class CoreLock : public BriefLock {
  public:
+  // Returns how long the work took.
   template <class Work>
-  void unlock_for(Work work) {
-    without_counting([&] {
-      unlock();
-      work();
-      lock();
-    });
+  Duration unlock_for(Work work) {
+    const Time start = os::now();
+    held_ += start - held_since_;
+    unlock();
+    work();
+    const Time end = os::now();
+    const bool is_free = try_lock();
+    if (!is_free) lock();
+    held_since_ = is_free ? end : os::now();
+    waited_ += held_since_ - end;
+    return end - start;
   }
 
+  Time held_since() const { return held_since_; }
+  // By all threads together.
+  Duration waited() const { return waited_; }
   // For how long decisions have held it. A node can do no more once that grows as fast as time.
   Duration held() const { return held_; }
   template <class Wait>
@@ -44,6 +53,7 @@ class CoreLock : public BriefLock {
 
  private:
   Duration held_{};
+  Duration waited_{};
   Time held_since_ = os::now();
 };
 
@@ -75,14 +85,14 @@ class UnlockedIo {
     bool destroyed = false;
     destroyed_ = &destroyed;
     working_.lock();
-    lock.unlock_for([&] {
-      const Time start = os::now();
+    const Duration took = lock.unlock_for([&] {
       work();
-      took_ = os::now() - start;
       working_.unlock();
     });
-    if (!destroyed) destroyed_ = nullptr;
-    return !destroyed;
+    if (destroyed) return false;
+    destroyed_ = nullptr;
+    took_ = took;
+    return true;
   }
 
  private:
@@ -99,6 +109,17 @@ struct LinkLoad {
 
 // Assigns the links to `threads` so that each moves about as many bytes, and reassigns few links.
 void deal(std::span<LinkLoad> links, std::size_t threads);
+
+// Where a node's threads spent their time, in cores.
+struct ThreadTimes {
+  double moving;  // Bytes, without the CoreLock.
+  double holding;
+  double waiting;  // For that lock.
+  double running;  // The whole process's CPU time.
+};
+
+// How many threads two periods in a row call for. REQUIRES: the node moves payload fast.
+std::size_t threads_to_fill(const ThreadTimes& before, const ThreadTimes& now);
 
 class IoThreads {
  public:
@@ -180,8 +201,9 @@ class IoThreads {
   Duration moving_{};  // The time that those took, on all threads.
   Time reviewed_at_;
   double last_rate_ = 0;  // In the busier direction.
-  double last_work_ = 0;
+  ThreadTimes last_times_{};
   Duration held_{};         // Of the lock, at the last review.
+  Duration waited_{};       // Likewise.
   double cpu_seconds_ = 0;  // Of the process, likewise.
   Time helpers_needed_until_;
   Time all_needed_until_;
