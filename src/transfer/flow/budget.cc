@@ -49,6 +49,16 @@ std::uint64_t largest_window(const Budget& budget, Direction direction, double r
 
 }  // namespace
 
+void Budget::note_delivery(Direction direction, std::uint64_t bytes, Time now) {
+  Samples& samples = samples_[static_cast<int>(direction)];
+  samples.bytes += bytes;
+  if (now - samples.start < kSampleLength) return;
+  const double rate = static_cast<double>(samples.bytes) / in_seconds(now - samples.start);
+  // One sample could be a slower link's backlog, read at a stroke.
+  link_rate_ = std::max(link_rate_, std::min(rate, std::ranges::min(samples.last_rates)));
+  samples = {now, 0, {rate, samples.last_rates[0]}};
+}
+
 void Window::note_lone_read() {
   Time& until = budget_.short_until_;
   until = std::min(std::max(until, context_.now) + kShortForEachRead, context_.now + kShortAtMost);
@@ -171,10 +181,6 @@ void Window::measure(std::uint64_t bytes, Duration latency, Duration distance) {
   bytes_under_way_ = std::max(std::exchange(sample_byte_seconds_, 0) / in_seconds(elapsed),
                               bytes_under_way_ * 0.875);
   fastest_piece_ *= 0.875;
-  // One sample could be a slower link's backlog, read at a stroke.
-  budget_.link_rate_ =
-      std::max(budget_.link_rate_, std::min({sample, last_samples_[0], last_samples_[1]}));
-  last_samples_ = {sample, last_samples_[0]};
   sample_start_ = context_.now;
   sample_bytes_ = 0;
 }
@@ -195,6 +201,7 @@ void Charge::note_delivery(Distance& distance) {
   const Duration latency = window_.context_.now - since_;
   distance.note(latency, is_alone_);
   if (is_overdue_) window_.last_late_delivery_ = window_.context_.now;
+  window_.budget_.note_delivery(window_.direction_, bytes_, window_.context_.now);
   window_.measure(bytes_in_window_, latency, distance.known());
 }
 

@@ -49,15 +49,25 @@ class Budget {
     used_[static_cast<int>(direction)] -= bytes;
   }
 
+  void note_delivery(Direction direction, std::uint64_t bytes, Time now);
+
  private:
   friend class Window;
+
+  struct Samples {
+    Time start;
+    std::uint64_t bytes = 0;
+    std::array<double, 2> last_rates{};
+  };
 
   std::uint64_t half_;
   std::array<std::uint64_t, 2> used_{};
   std::uint64_t lent_ = 0;
   std::uint64_t peak_ = 0;
   Time short_until_ = Time::min();  // See Window::note_lone_read().
-  // The best rate that any window has kept up for several samples. The link is at least as fast.
+  std::array<Samples, 2> samples_{};
+  // The best rate that all windows of one direction together have kept up for several samples. The
+  // link is at least as fast. One window's rate would show only what the others had left to it.
   double link_rate_ = 0;
 };
 
@@ -142,7 +152,6 @@ class Window {
 
   double bytes_per_second_ = 0;
   double fastest_piece_ = 0;  // Its bytes over its latency, lately. The link is at least as fast.
-  std::array<double, 2> last_samples_{};
   Time sample_start_;
   std::uint64_t sample_bytes_ = 0;
   double sample_byte_seconds_ = 0;  // The sum of bytes times their peer's Distance.

@@ -91,6 +91,22 @@ TEST_F(Windows, AWindowDoesNotTakeItsOwnQueueForDistance) {
   EXPECT_LT(window_.size(), 2 * kMiB);
 }
 
+TEST_F(Windows, ASwarmsShareFollowsTheLinkAndNotWhatOtherLanesLeaveOfIt) {
+  const auto share_with = [this](int one_in) {
+    Budget budget(64 * kMiB);
+    Window swarm(context_, budget, Direction::kReceiving);
+    Window other(context_, budget, Direction::kReceiving);
+    Distance distance;
+    for (int i = 0; i < 3000; ++i) {
+      Charge charge(i % one_in == 0 ? swarm : other, kBlock);
+      context_.now += std::chrono::microseconds(25);
+      charge.note_delivery(distance);
+    }
+    return swarm.pieces_of(kBlock, 4);
+  };
+  EXPECT_EQ(share_with(2), share_with(1));
+}
+
 TEST_F(Windows, ALoneReadInAnyWindowShortensTheQueueForAWhile) {
   fill_link(250e6, std::chrono::microseconds(50));
   const std::uint64_t usual = window_.size();
