@@ -1,6 +1,6 @@
 # A write passes over a late node, and repairs begin at suspect
 
-2027-01-10. Stands. [How failures are handled](../docs/failures.md#passing-over) has the rules.
+2027-01-10. Stands. [How failures are handled](../docs/failures.md#passing-over) has the rules. [Waves at scale](waves-at-scale.md) amends it.
 
 ## The problem
 [Reads](reading-through-a-wave.md) had stopped waiting for verdicts, but writes had not. The `wave` benchmark hid that, since it saved everything before its clock.

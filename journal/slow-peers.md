@@ -37,7 +37,7 @@ The rule for bookings was not measured alone, so the gain of the one for copies 
 
 ## What is held back
 The reader's look after 40 ms is not in use, so the table's gathers overstate today's gain. With it, seeds 9000000023 and 23000000014 meet [two open late errors](bugs/jobs-rare-seeds-fail.md): a free at a starved node, and a gather whose slices each wait for a roll call.
-Leaving it out only shifts those seeds, and fixes nothing. Once they are fixed, revert the commit "Hold back the reader's early look".
+Leaving it out only shifts those seeds, and fixes nothing. The second is [now mostly fixed](bugs/jobs-later-slices-searched-anew.md), but the early look was not tried again. To try it, revert the commit "Hold back the reader's early look".
 
 ## Wrong guesses
 - **That the slowest put waited for its hedge.** It had not begun: its booking was waiting for the slow partner's answer, behind other nodes' copies.

@@ -28,6 +28,14 @@ These are not traced: 17000702547 and 20000700227 left primaries in too few rack
 Seed 17000006140 led to [a fix](jobs-two-stewards-undid-each-other.md). In seed 20000007651 a put seemed to return with a primary too few, which was the checker's fault.
 The holder had confirmed the commit, as 6a asks, and then found the copy damaged in the same round. The checker looked only between rounds, and so never saw that copy committed. It now reads commits off the wire, and the same run passes.
 
+Just before 01c0c206, 2 of 4,000 new seeds of `jobs` failed, and 2 of as many of `dataset-waves`. None was a gather in slices, since [most of that kind is fixed](jobs-later-slices-searched-anew.md). One was [the checker's fault](../runs/loosened-checks.md#made-up-names-of-datasets), and these stay open:
+
+| Seed | What its trace suggests |
+|---|---|
+| 17004002055 | A home that had lost power came back empty during a get. Its no counted as news, so the search had 16 more ticks, and a silent bystander used them. The error came after `1.03 T` |
+| 17004002601 | A get began 60 ms after the catalog's return, before the heir had connected again. So it raised `ObjectLost` for an object that was freed |
+| 20004000234 | A draining node thawed after `2.3 T`, and a put there raised at once, when the one node that it asked was draining too. Why it asked no other is not traced |
+
 **What was tried.** Sweeps of about 150,000 seeds led to these fixes: [false losses](jobs-verdicts-on-incomplete-rolls.md), [hung puts](pushes-doubts-restarted-a-wait-for-room.md), [a livelock](jobs-home-was-promoted-for-ever.md),
 [a surplus](jobs-spare-was-promoted-for-ever.md), [leftovers](jobs-copies-from-stripes-had-no-job.md) and [late gathers](jobs-long-gathers-met-silence-anew.md).
 About 200,000 more led to those of [two](jobs-unjoined-node-saved-unannounced.md) [short counts](jobs-drained-node-was-a-witness.md), [a false `JobEnded`](members-unjoined-seed-forgot-whom-it-met.md),
