@@ -63,6 +63,7 @@ Now [a small catalog](catalog.md) records the members, the jobs and what they sa
 | [Every call is timed with the defaults, and the command's start is the worst](every-call.md) | Stands |
 | [A thin exchange is one request and one reply](thin-exchanges.md) | Stands |
 | [What is left of a small object's cost is spread thin, and the producers' part sets the time](producers-cost.md) | Stands |
+| [Where the time of small objects goes, and which of a producer's frames were needless](time-of-small-objects.md) | Stands |
 | [Remove six mechanisms that served only benchmarks](removals.md) | Partly: [one of the six came back](small-calls.md#the-hatch-comes-back) |
 
 ### Memory
