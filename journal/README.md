@@ -74,6 +74,7 @@ Now [a small catalog](catalog.md) records the members, the jobs and what they sa
 | [A call books its whole share of every node before it saves anything](bookings.md) | Stands |
 | [Cache that was read once is evicted before cache that is read often](eviction.md) | Stands |
 | [Primaries spill to one nameless sparse file, and peers are served from it without using the store](spilling.md) | Stands |
+| [The main job's calls under uneven and excessive load](limits.md) | Stands |
 | [The heap has a fixed size, and malloc counts it](heap.md) | Stands |
 | [Large objects are paged, and only small ones move](fragmentation.md) | Stands |
 | [A node without privileges raises its neighbours' OOM scores](oom-killer.md) | Stands |

@@ -76,6 +76,7 @@ These are three alternated runs on 32 idle cores, with copies of 1.5 times the s
 
 What stands, longer writes through the page cache, was not timed on that machine.
 A lone node's reader checks each gather before it asks for the next, and the disk rests meanwhile. Another job's gets of four small objects had a p99 under 6 ms in every run, and under 55 ms on the busy machine.
+[Later work](limits.md#spilling) keeps reads at the device, and lets larger gets from memory pass them.
 
 ## Wrong guesses
 None of the five choices was reversed, but two needed more care than we gave them at first.

@@ -528,6 +528,7 @@ These have no fix, and are in the [failure model](../../docs/guarantees.md#failu
 - [A last copy that no other node can take may keep spilled objects from being read](store-last-copy-in-the-room-to-read-back.md)
 - [A call that has saved a part on another node can deadlock with a second call there, and raise StoreFull](store-scatters-to-one-node-deadlock.md)
 - [Further copies can fill one node of a nearly full cluster, whose readers then wait](store-further-copies-fill-one-node.md)
+- [Scatters to one home filled its partners, and a producer among them got `StoreFull`](store-hot-home-fills-its-partners.md)
 - [On an overloaded machine, small scatters can starve a large one](store-large-scatter-starves-under-load.md)
 - [The kernel killed the node when a job in its cgroup overran](node-killed-for-a-neighbour.md)
 - [Nodes ran their cgroup out of memory as they started](node-start-overran-its-cgroup.md)

@@ -10,6 +10,8 @@ Status: open.
 
 Commit 43185829 kept the blocks that were read for grants that were given back, and doubled the patience only if those went to waste. The test below then passed, but a disk that is merely slow got worse.
 With `T` = 1 s and a disk of 3.3 MB/s, a spilled object of 6 MB took 4.5 s instead of 2.1 s, and the worst get from memory took 0.47 s against 0.45 s, in one run each. Presumably every job now stalled, and cost its reader a retry. So it was removed.
-What is left to try is a lane of its own for spilled blocks, with its own credit.
+
+**Fixed in part.** Gathers of objects of up to 256 KiB now [pass in a lane of their own](../limits.md#spilling), once a piece from that disk has been slow: `test_a_gather_from_memory_passes_those_that_wait_for_a_slow_disk`.
+Larger objects, shared swarms and pushes still wait.
 
 **Test.** `test_a_disk_that_hangs_again_delays_no_object_that_is_in_memory`, expected to fail.

@@ -24,7 +24,7 @@ A later fix may have removed some. The confirmed bugs are the [known issues](../
 ## Could be a false or late error, or a leftover
 | What | Evidence |
 |---|---|
-| A false `StoreFull` when 100 producers scattered to one home | One run, while [the wave](../../docs/benchmarks.md#while-machines-vanish) was being extended |
+| A false `StoreFull` when 100 producers scattered to one home | One run, while [the wave](../../docs/benchmarks.md#while-machines-vanish) was being extended. [One cause is fixed](../bugs/store-hot-home-fills-its-partners.md) |
 | `datasets.ls` named sound members and not the catalog, which had come back at `0.73 T` | The promise check's `catalog`, twice. [One cause](../bugs/datasets-ls-waits-twice.md) was fixed afterwards, and the profile was not run again |
 | Nodes stood still for up to 7 s, which gave 610 violations | The promise check, seed 5901. Probably [a draft's wait for every core](../bugs/store-new-pages-wait-for-every-core.md) |
 | Storms of resets gave false errors on starved hosts | The promise check, seeds 5201 and 5505 |
