@@ -51,6 +51,7 @@ Now [a small catalog](catalog.md) records the members, the jobs and what they sa
 | [Scatters to a busy node take turns, shortest first](scatter-turns.md) | Stands |
 | [With the defaults, a swarm gets two seeders and more slack, and a node fewer threads](dense-with-the-defaults.md) | Stands |
 | [Threads are counted with their decisions, and none exists only to send](dense-with-spread-copies.md) | Stands |
+| [`dense` is bound by its cores, and its tail was one node that fell behind](time-of-dense.md) | Stands |
 | [On fast links, a swarm's shares follow the link's best rate, and threads follow their work](fast-links.md) | Stands |
 
 ### Small objects
