@@ -25,14 +25,14 @@ These were seen and left as they are:
 | Subject | Result |
 |---|---|
 | `make demo` on a minimal Debian 12 from `debootstrap`, as an ordinary user with `sudo` | It worked, in 8.5 minutes |
-| `make wheel` there, and `pip install git+file://...` | They took 10 and 7 minutes. Each ran the README's Python examples outside the checkout |
+| `make wheel` there, and `pip install git+file://...` | They took 10 and 7 minutes. Each ran the README's examples outside the checkout, the shell's once that was mended |
 | The 14 programs in the documents of 75cb22ab | 13 ran. The other uses `datasets.cover`, whose error names its successor, and which has an upgrade step |
 | A credentials file, a node's configuration and a secret, in 63 spellings such as Windows and editors write | None was misread. One that `aws` accepts was refused, and is fixed above |
 
 ## What was tried, and held
 | Subject | Cases |
 |---|---|
-| From reads in S3 to variants there | Four samples and five contigs, straight through, and with a save, a stop and a load into a smaller cluster. The ranks shared one node |
+| From reads in S3 to variants there | Four samples and five contigs, straight through, and with a save, a stop and a load into a smaller cluster. Each gave all 1,678 records of bwa and bcftools alone, after the fix above |
 | Snapshots of keys and buckets | About 30 of odd keys, rewrites of equal size, an ended job and a lost object. 84 runs while a node was killed or paused gave the right bytes, but for one on the paused node, which raised |
 | Saves and loads in parts | 21 rounds in which parts, nodes or the catalog were killed, stopped or paused; parts of two jobs, two nights or two counts; a save that was replaced between the parts of a load |
 | The numbers of saves | 7,000 saves, with 844 kills, with pauses, and with lost, damaged or old manifests. No older save came back |
@@ -40,6 +40,7 @@ These were seen and left as they are:
 | Shuffles from asyncio | 81, with overlapping attempts and a fault in each; also spilled, and with one copy and reruns. All were exact, and left nothing |
 | `locations` of objects with one copy | 2.6 million answers beside 111 pauses, cuts and restarts, on 4 to 17 nodes. None was falsely empty |
 | Gathers of up to 120,000 objects that drains had moved, as holders died | Over 120 runs. Only objects with no holder in reach raised |
+| Scatters to 40 nodes in 8 racks | Beside one-way cuts, a pause and three racks lost in turn, each took about 1 s at most, and nothing was lost. A node that heard nobody raised within `T` |
 | Spilled objects | 18,000 reads, pushes and abandoned reads beside frees, resets and pauses, nearly half of them from a disk capped at 30 MB/s |
 | fsspec | 25 uses from pandas, PyArrow, Dask and Zarr, with clashes, files too large, moves and a restart |
 | A node's restart | Under a `Driver`, a stream, a draft and a shuffle's writer |
@@ -47,7 +48,7 @@ These were seen and left as they are:
 ## Goals that a quick run could settle
 | Goal | Measured |
 |---|---|
-| A drain of 3.6 GB in 32,000 shares takes at most 1.5 times as long as in 100 | With two copies on 21 nodes: 6.7, 8.1 and 9.1 s, against 5.4, 6.0 and 4.9. The node's CPU time was 4.5 to 4.8 s, against 2.2 to 3.0. **Not shown** |
+| A drain of 3.6 GB in 32,000 shares takes at most 1.5 times as long as in 100 | With two copies on 21 nodes: 6.7, 8.1 and 9.1 s, against 5.4, 6.0 and 4.9. The node's CPU time was 4.5 to 4.8 s, against 2.2 to 3.0. On a quieter machine: 3.4, 3.9 and 4.4 s, against 3.1, 2.4 and 2.4. **Missed, at 1.6 times** |
 | A put beside 3,000 jobs takes at most 1.5 times as long | 7.2 to 7.4 µs, against 6.4 to 7.2 |
 | A shuffle of 500 by 500 pieces of 1 KB | 4.5 s from one thread, with 15 MB of private memory |
 | Ranges are as fast as objects | 40 ms against 45 for all pieces, but **62 against 47 for one in two, and 78 against 47 for one in eight** |
@@ -59,4 +60,4 @@ These were seen and left as they are:
 - That a save beside a rewrite of all its keys should be of one moment. It is not, and the manual says so.
 
 ## Not tried
-`make test` on the bare machine; Amazon's servers; a real Kubernetes; the C library; more than 21 nodes.
+`make test` on the bare machine; Amazon's servers; a real Kubernetes; the C library; more than 40 nodes.
