@@ -29,7 +29,7 @@ It judged the others from the authors' lists, after comparing the names of all t
 | The promise check | [Its own table](promises-of-3.0.md#the-rules-that-changed) | Written by this tester. [Another reader](second-reading-3.0.md) found seven rules looser, and tightened them |
 
 ## The last changes
-A second independent tester (a model), who wrote none of these, read their diffs.
+A second independent tester (a model), who wrote none of these, read their diffs, up to d3eccc58.
 
 | Tests | Change | Verdict |
 |---|---|---|

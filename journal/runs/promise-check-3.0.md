@@ -2,6 +2,29 @@
 
 2027-01-10. Two independent testers (models) ran the check (`tests/promises/README.md`), one after the other. The second one's passes come first here.
 
+## The final code
+**The check does not pass.** Two whole passes ran at d3eccc58, after the last change to the product, on 24 otherwise nearly idle cores. Their seeds were chosen beforehand, and nothing was run again.
+Neither showed wrong bytes, a lost object without cause, a short list, a hang or a crash. What they found are needless, late or misleading errors, all with one fault on top of another or beside storms of resets.
+
+| Seed | Settings | Faults | Calls | Profiles with no finding | Violations | Noisy |
+|---|---|--:|--:|--:|--:|--:|
+| 5300 | All encrypted | 1,601 | 1,842,740 | 36 of 41 | 18 | 0 |
+| 5400 | The profiles' own, as in `make soak-promises` | 1,515 | 1,856,611 | 36 of 41 | 19 | 0 |
+
+| Seed, profile and count | What happened | Whose fault |
+|---|---|---|
+| 5300 `churn`, 7 | `datasets.ls` raised `NodeUnreachable` beside storms of resets, and named sound nodes | **The product's,** as [below](#the-products) |
+| 5300 `outages`, 5 | `refs` and `datasets.ls` raised after 1.07 to `1.65 T`. Each was waiting for a silent member when the catalog froze, and then gave the catalog most of a new timeout | **The product's.** e843a930 mended only a list's later parts. By reading, the question that confirms a loss has a timeout of its own too |
+| 5300 `churn`, 2 | An open of a lost dataset and a `datasets.ls` raised after 1.05 and `1.02 T`, beside resets and a holder's pause of `0.57 T` | **The product's.** Not traced |
+| 5300 `defaults`, 2, and 5400 `outages`, 1 | Two gets raised `ObjectLost` for objects that had been freed. In the first, the job had ended `25 T` before, and the founder had restarted and was being reset. In the second the founder was cut off from the catalog | **The product's.** The first is the guarantees' job that "ended long ago". The second is not traced |
+| 5400 `reconnects`, 1 | A put of keys in a job with one copy raised `ObjectLost`, naming a frozen holder. Promise 11m has such a put bring the object back | **The product's,** it seems. Not traced |
+| 5400 `partitions`, 1 | A scatter could not make two copies. Its node had lost four of five members, and the fifth had been cut off twice, for `0.48 T` in all | **The product's:** [a short cut beside another](../bugs/transfer-short-cut-beside-resets.md) |
+| 5300 `shuffles`, 1 | `store.shuffle` succeeded after `1.28 T`, with its node cut off from three members | Probably the rule's, since its put may take `T` for a silent node (6a). Not mended |
+| 5300 `cramped`, 1 | A put of nearly a whole store raised `StoreFull`. The homes of copies that were pushed there had died, so those were promoted (6c), and the error says that they hold the room | The rule's, which knows of no promotion. Not mended |
+| 5400 `crashes`, 11, and `mixed`, 5 | Gets succeeded over `T` after their owner was frozen | **Ours.** The two owners, in separate runs, woke within 2 ms of each other, and made 108 and 55 calls while the record has them frozen. A signal from outside had thawed them, about when the shell that had started the pass in the background ended |
+
+So 19 of the 37 are the product's. No regression test was written for them.
+
 ## Two whole passes before the last fixes
 They had six cores, three runs at a time, on a machine whose load was 30 to 120. Each has 41 profiles.
 

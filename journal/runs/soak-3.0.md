@@ -1,7 +1,7 @@
 # A sample of the long runs, for version 3.0
 
 2027-01-10. An independent tester (a model) ran these on six cores of a machine whose load was 30 to 120. **`make soak` has still never run whole on this version, and it would fail:** a few seeds in 10,000 do.
-All of it ran before the last changes to the product.
+All of this table ran before the last changes to the product.
 
 | Part | `make soak` has | This sample | Commit | Result |
 |---|---|---|---|---|
@@ -24,6 +24,15 @@ The marked tests that were left out are those of etcd, of the wheel, and of the 
 | 9000001150 | `busy` | A scatter raised `NodeUnreachable` for a home that had been silent for a second, with 18 nodes on one core that was slowed tenfold. It looks like [a starved node](../bugs/transfer-starved-node-is-taken-for-dead.md) |
 | 19000001685 | `detached` | A put on a draining node, in a cluster of two, raised 0.2 ms after the last faults had healed. Not traced |
 | 22000002046 | `job-ambush` | A scatter passed over a node whose link had just been slowed to 300 KB/s. The manual allows that for a stalled node, so the checker may be at fault. Not traced |
+
+## More seeds, on the final code
+At d3eccc58, seeds 30,000 to 54,999 with their share of the other kinds: 58,370 passed, 4 failed, and one of those with 1,000 nodes had not ended after five minutes. None of the four is traced to its end.
+
+| Seed | Kind | What happened |
+|---|---|---|
+| 17000003232 | `jobs` | Two pushed objects appeared out of order (5a). The destination had just mended the second for a key, so that one may rightly be early |
+| 17000004055, 17000004443 | `jobs` | A scatter passed over a node with no cause that the checker knows. In the first, the caller's own link had been slowed |
+| 9000003307 | `busy` | `OwnerDied` for an owner on a slow core that was slowed fifteenfold more |
 
 ## The planted bugs
 - **`release-frees-what-a-key-names` failed none of its 1,000 seeds,** so `tools/plant_bugs.py` would fail. The simulator needs an ambush for it.
