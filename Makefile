@@ -8,7 +8,7 @@
 # make pythons  tests the wheel on conda-forge's Python 3.11 to 3.14: needs micromamba or conda
 # make docs     builds the documentation site into site/
 # make wheel    leaves in dist/ a manylinux wheel with the package and the command, for PYTHON=...
-# make measure  measures all that docs/performance.md shows: root, 32 cores, 128 GB, two hours
+# make measure  measures all that docs/performance.md shows: root, 32 cores, 128 GB, an hour
 # make figures  rewrites the tables and plots of the documents from what was measured
 # make lint     checks formatting, types, static analysis and the shape of the code
 # make format   rewrites the sources in the project's style

@@ -18,11 +18,11 @@ from plasmid_bench.network import Loopback
 
 ROOT = Path(__file__).resolve().parent.parent
 RESULTS = ROOT / "bench/results"
-SEED = 9203  # Nothing was tuned on it. Take a new one for each version.
-PATIENCE_SECONDS = 400
-# As every version spells them.
-PLAIN = "--encrypt=false --no-job"
-DEFAULT = "--encrypt --in-job 2"
+SEED = 4417  # Nothing was tuned on it. Take a new one for each version.
+PATIENCE_SECONDS = 300
+DEFAULTS = "--encrypt --in-job 2"  # Version 2.1 must be told.
+CLEAR = "--no-encrypt --no-job"
+BROADCAST = "rack --rate 1Gbit --scale 0.1 --arguments 0"
 
 
 class Case(NamedTuple):
@@ -32,11 +32,18 @@ class Case(NamedTuple):
     figures: dict[str, str]
 
 
-def job(options: str, mode: str = "cold", settings: str = PLAIN) -> Case:
+def job(options: str, mode: str = "cold", settings: str = DEFAULTS) -> Case:
     """One run of the main job."""
     keys = {"s": "seconds", "limit": "wire_limit_seconds", "cpu": "cpu_seconds_per_gb"}
+    keys |= {"p50": "wait_p50_seconds", "p99": "wait_p99_seconds", "gb": "peak_memory_gb"}
     figures = {name: f"{mode}/median/{key}" for name, key in keys.items()}
     return Case(f"job --profile {options} {settings} --mode {mode} --runs 1 --seed {SEED}", figures)
+
+
+def job_as_shuffle(options: str, mode: str) -> Case:
+    """The main job's arguments pass through a shuffle, with no refs to carry."""
+    command, figures = job(f"{options} --shuffle only", mode)
+    return Case(command, {name: f"shuffle/{path}" for name, path in figures.items()})
 
 
 def job_on_peer(options: str, **variants: str) -> Case:
@@ -45,142 +52,90 @@ def job_on_peer(options: str, **variants: str) -> Case:
     return Case(job(options).command, figures)
 
 
-def encrypted(case: Case) -> Case:
-    return Case(f"{case.command} --encrypt", case.figures)
-
-
-def writes(variant: str, options: str = "") -> Case:
+def wave(variant: str) -> Case:
     """A calm run, and then a wave during the scatters."""
     keys = {"s": "wait_seconds", "calm": "calm_wait_seconds", "failed": "failed_calls"}
-    keys |= {"scatter": "slowest_scatter_seconds", "calm-scatter": "calm_slowest_scatter_seconds"}
+    keys |= {"scatter": "slowest_scatter_seconds", "unread": "unread_objects"}
     figures = {name: f"{variant}/median/{key}" for name, key in keys.items()}
-    return Case(f"wave --writes --variant {variant} {options} --runs 1 --seed {SEED}", figures)
+    return Case(f"wave --writes --variant {variant} --runs 1 --seed {SEED}", figures)
 
 
-def wave(variant: str) -> Case:
-    keys = {
-        "s": "wait_seconds",
-        "calm": "calm_wait_seconds",
-        "late": "late_over_calm",
-        "tasks": "surviving_tasks",
-        "failed": "failed_tasks",
-    }
-    figures = {name: f"{variant}/median/{key}" for name, key in keys.items()}
-    return Case(f"wave --variant {variant} --runs 1 --seed {SEED}", figures)
+def shuffle(**systems: str) -> Case:
+    figures = {name: f"{system}/median/seconds" for name, system in systems.items()}
+    return Case(f"shuffle --systems {' '.join(systems.values())} --runs 1", figures)
 
 
-def links(case: str, options: str = "") -> Case:
-    figures = {"gbit": f"cases/{case}/0/gbit_s", "over": f"cases/{case}/0/over_wire_limit"}
-    return Case(f"links --cases {case} {options} --no-iperf --runs 1", figures)
+def pair(options: str) -> Case:
+    command = f"links --cases pair {options} --no-iperf --runs 1"
+    return Case(command, {"gbit": "cases/pair/0/gbit_s"})
 
 
-def node(options: str, **titles: str) -> Case:
-    figures = {name: f"runs/{title}/0" for name, title in titles.items()}
-    return Case(f"node --cases {options} --runs 1", figures)
+def small_objects(*calls: str) -> Case:
+    """Thousands of objects of 1 KB a second, for each call."""
+    figures = {call: f"runs/{call}, 1KB: thousands a second/0" for call in calls}
+    return Case(f"node --cases {' '.join(calls)} --kinds 1KB --encrypt --runs 1", figures)
 
 
-def small_objects(call: str, *kinds: str) -> Case:
-    """Thousands of objects a second, of each kind."""
-    titles = {kind: f"{call}, {kind}: thousands a second" for kind in kinds}
-    return node(f"{call} --kinds {' '.join(kinds)}", **titles)
-
-
-def dask(case: str, side: str) -> Case:
+def dask(case: str) -> Case:
     options = "--rate 1Gbit --size 300MB --runs 1"
-    return Case(f"dask --cases {case} {options}", {"s": f"seconds/{case}/{side}/0"})
+    return Case(f"dask --cases {case} {options}", {"s": f"seconds/{case}/plain/0"})
 
 
 def peer(options: str, *figures: str) -> Case:
     return Case(f"bench/peers.py {options}", {name: name for name in figures})
 
 
-BROADCAST = "rack --rate 1Gbit --scale 0.1 --arguments 0"
-
-
-def jobs(settings: str, *names: str) -> dict[str, Case]:
-    """Each name is a profile's, and may end in "-warm"."""
-    parts = {name: name.partition("-") for name in names}
-    return {name: job(of, mode or "cold", settings) for name, (of, _, mode) in parts.items()}
-
-
-HEADLINE = ("dense", "dense-warm")
-OTHER_PROFILES = ("rack", "rack-warm", "wide", "swarm", "crumbs", "cohort")
-
-CURRENT = jobs(PLAIN, *HEADLINE, *OTHER_PROFILES) | {
-    "pair": links("pair"),
-    "pair-tls": encrypted(links("pair")),
-    "resident": node("resident", cpu="CPU of all over that of one", ms="get by 32, ms"),
-    "seal": node("seal", ms="roomy store: seal, ms", put="roomy store: put, ms"),
-    "gather": small_objects("remote_get_many", "1KB", "mix"),
-    "scatter": small_objects("scatter", "1KB", "mix"),
-    "local-get": small_objects("local_get", "1KB"),
-    "remote-get": small_objects("remote_get", "1KB"),
-    "popular": Case("waits --cases popular --rate 200Mbit --nodes 60", {"s": "popular/seconds"}),
-    "racks": job("wide --racks 15"),
-    "pair-25g": links("pair", "--rate 25Gbit --connection-rate 5Gbit"),
-    "three-100g": links("broadcast", "--peers 3 --rate 100Gbit"),
-    "broadcast": job(BROADCAST),
-    "pipeline": Case("examples/pipeline.py", {"s": "seconds"}),
-    # The cores limit these peers, so they must be measured on the same machine as Plasmid.
-    "ray-pipeline": Case("examples/pipeline.py --ray-alone", {"s": "seconds"}),
+BEFORE = {
+    "dense": job("dense"),
+    "dense-warm": job("dense", "warm"),
+    "crumbs": job("crumbs"),
+    "cohort": job("cohort"),
+}
+RELEASE = BEFORE | {
+    "silent": wave("silent"),
+    "notice": wave("notice"),
+    "rack": job("rack"),
+    "wide": job("wide"),
+    "swarm": job("swarm"),
+    "dense-clear": job("dense", "cold", CLEAR),
+    "dense-warm-clear": job("dense", "warm", CLEAR),
+    "rack-clear": job("rack", "cold", CLEAR),
+    "dense-shuffle": job_as_shuffle("dense", "warm"),
+    "crumbs-shuffle": job_as_shuffle("crumbs", "cold"),
+    "shuffle": shuffle(s="plasmid", dask="dask-plasmid"),
+    "broadcast": job(BROADCAST, "cold", "--encrypt --no-job"),
+    "pair": pair("--encrypt"),
+    "pair-clear": pair("--no-encrypt"),
+    "small": small_objects("remote_get_many", "scatter", "remote_get"),
+}
+PEERS = {
+    "ray": job_on_peer("dense --against ray", s="ray"),
+    "shuffle": shuffle(ray="ray-default", dask="dask"),
+    "mpi": job_on_peer(
+        f"{BROADCAST} --against mpi --mpi-segment 32KiB", s="mpi-default", tuned="mpi-pipeline"
+    ),
+    "dask": dask("broadcast"),
+    "replicate": dask("replicate"),
     "ucx": peer("ucx --threads 14", "gbit"),
     "mooncake": peer("mooncake --threads 16", "gbit"),
     "valkey": peer("valkey", "mset", "mget", "get"),
 }
-DEFAULTS = jobs(DEFAULT, *HEADLINE) | {
-    "pair": links("pair"),
-    "pair-encrypted": encrypted(links("pair")),
-    "ucx": peer("ucx --threads 5", "gbit"),  # Ten processes: about the pair's cores.
-}
-PROFILES = jobs(DEFAULT, *OTHER_PROFILES) | {"racks": job("wide --racks 15", "cold", DEFAULT)}
-WAVE = {
-    "silent": wave("silent"),
-    "silent-tls": encrypted(wave("silent")),
-    "notice": wave("notice"),
-    "notice-tls": encrypted(wave("notice")),
-}
-THIN = "--workers 1 --arguments 64 --pace 0.7"
-WRITES = {
-    "silent": writes("silent"),
-    "notice": writes("notice"),
-    "leader": writes("silent", "--leader"),
-    "silent-600": writes("silent", f"--nodes 600 --scale 0.05 {THIN} --leader"),
-    "silent-1000": writes("silent", f"--nodes 1000 --scale 0.04 {THIN}"),
-    "notice-1000": writes("notice", f"--nodes 1000 --scale 0.04 {THIN}"),
-}
-PEERS = {
-    "ray": job_on_peer("dense --against ray", s="ray"),
-    "mpi": job_on_peer(
-        f"{BROADCAST} --against mpi --mpi-segment 32KiB", s="mpi-default", tuned="mpi-pipeline"
-    ),
-    "dask": dask("broadcast", "plain"),
-    "replicate": dask("replicate", "plain"),
-}
-SERIES = {
-    "defaults": DEFAULTS,
-    "before": jobs(DEFAULT, *HEADLINE),
-    "profiles": PROFILES,
-    "current": CURRENT,
-    "wave": WAVE,
-    "writes": WRITES,
-    "peers": PEERS,
-}
+SERIES = {"before": BEFORE, "release": RELEASE, "peers": PEERS}
 
 
 def output_of(case: Case, checkout: Path | None) -> Any:
-    """Runs a case, on the build in another checkout if one is given."""
-    words = case.command.split() + ([f"--build={checkout}"] if checkout else [])
+    """Runs a case here, or by the benchmark of another checkout."""
+    words = case.command.split()
 
     def run(*arguments: str | Path) -> str:
+        python = checkout / ".venv/bin/python" if checkout else sys.executable
         with Loopback() as network, network.inside(0):  # As root, nothing can leave the machine.
             return subprocess.check_output(
-                [sys.executable, *arguments], text=True, timeout=PATIENCE_SECONDS
+                [python, *arguments], text=True, timeout=PATIENCE_SECONDS
             )
 
     if words[0].endswith(".py"):
-        said = run(ROOT / words[0], *words[1:])
-        example = re.search(r"are right, after ([\d.]+) s", said)
-        return {"seconds": float(example[1])} if example else json.loads(said)
+        return json.loads(run(ROOT / words[0], *words[1:]))
     with tempfile.NamedTemporaryFile() as file:
         run("-m", "plasmid", "bench", *words, "--json", file.name)
         return json.load(file)

@@ -30,54 +30,47 @@ STYLE = {
 JOBS = {
     "dense": "`dense`: 7 nodes of 32 workers at 25 Gbit/s, a 3 GB index and 80,000 arguments",
     "dense-warm": "`dense`, with the index already there",
+    "dense-shuffle": "`dense`, with the index there and the arguments in a shuffle",
+    "crumbs": "`crumbs`: 600 uncapped nodes, 2 million arguments",
+    "crumbs-shuffle": "`crumbs`, with the arguments in a shuffle",
+    "cohort": "`cohort`: 100 uncapped nodes of 8 workers, 2.7 million arguments",
     "rack": "`rack`: 18 nodes at 10 Gbit/s, a 3 GB index and 60,000 arguments",
-    "rack-warm": "`rack`, with the index already there",
     "wide": "`wide`: 600 nodes at 100 Mbit/s, a 96 MB index and 64,000 arguments",
-    "racks": "`wide` in 15 racks, whose uplinks are oversubscribed 4:1",
     "swarm": "`swarm`: 1,000 nodes at 100 Mbit/s, a 48 MB index and 53,000 arguments",
-    "crumbs": "`crumbs`: 600 uncapped nodes and 2 million arguments",
-    "cohort": "`cohort`: 100 uncapped nodes of 8 workers and 2.7 million arguments",
 }
+HEADLINE = ("dense", "dense-warm", "crumbs")
 WAVES = {
-    "silent": "A rack falls silent; objects have two copies",
-    "silent-tls": "The same, encrypted",
-    "notice": "Machines get 30 s of notice; objects have one copy",
-    "notice-tls": "The same, encrypted",
-}
-WRITES = {
     "silent": "40 nodes: a rack falls silent",
-    "leader": "The same, with the leading catalog",
-    "notice": "40 nodes: a tenth get notice",
-    "silent-600": "600 nodes: a rack falls silent, with the leading catalog",
-    "silent-1000": "1,000 nodes: a rack falls silent",
-    "notice-1000": "1,000 nodes: a tenth get notice",
+    "notice": "40 nodes: a tenth get 30 s of notice",
 }
-# A figure is named "SERIES CASE FIGURE". Each of these rows has Plasmid's and then its peers'.
-TRANSFERS = {
-    "3 GB between two nodes at 25 Gbit/s, and 5 for a connection": ("pair-25g gbit", {}),
-    "3 GB to each of three nodes at 100 Gbit/s, in all": ("three-100g gbit", {}),
-    "3 GB between two uncapped nodes": (
-        "pair gbit",
-        {"UCX": "ucx gbit", "Mooncake": "mooncake gbit"},
+# A figure is named "SERIES CASE FIGURE". Each row has the peer's, and then Plasmid's.
+RUNTIMES = {
+    "`dense`, on Ray's object store": ("ray s", "dense s"),
+    "A shuffle of 4 GB on 10 nodes at 10 Gbit/s, on Ray Data": ("shuffle ray", "shuffle s"),
+    "The same, on Dask's P2P, and on Plasmid as Dask's tasks": ("shuffle dask", "shuffle dask"),
+    "300 MB to 15 nodes at 1 Gbit/s, on Dask": ("dask s", "broadcast s"),
+    "The same, with Dask's `replicate()`": ("replicate s", "broadcast s"),
+    "The same, on Open MPI": ("mpi s", "broadcast s"),
+    "The same, on Open MPI's pipeline, tuned by hand": ("mpi tuned", "broadcast s"),
+}
+RATES = {
+    "3 GB between two nodes, Gbit/s, on UCX": ("ucx gbit", "pair gbit"),
+    "The same, on Mooncake": ("mooncake gbit", "pair gbit"),
+    "Batched reads of 1 KB, thousands a second, on Valkey": (
+        "valkey mget",
+        "small remote_get_many",
     ),
-    "The same, encrypted": ("pair-tls gbit", {}),
-}
-SMALL_OBJECTS = {
-    "Remote `get_many`, 1 KB": ("gather 1KB", {"Valkey": "valkey mget"}),
-    "Remote `get_many`, 1 to 200 KB": ("gather mix", {}),
-    "`scatter`, 1 KB": ("scatter 1KB", {"Valkey": "valkey mset"}),
-    "`scatter`, 1 to 200 KB": ("scatter mix", {}),
-    "Single remote `get`, 1 KB": ("remote-get 1KB", {"Valkey": "valkey get"}),
-    "Single local `get`, 1 KB": ("local-get 1KB", {}),
+    "Batched writes": ("valkey mset", "small scatter"),
+    "Single reads": ("valkey get", "small remote_get"),
 }
 PANELS = {  # The first bar's case gives the wire limit.
     "The main job on 7 nodes of 32 workers": {
-        "Plasmid": "defaults dense s",
+        "Plasmid": "release dense s",
         "Plasmid 2.1": "before dense s",
         "Ray": "peers ray s",
     },
     "300 MB to 15 nodes at 1 Gbit/s": {
-        "Plasmid": "current broadcast s",
+        "Plasmid": "release broadcast s",
         "Open MPI, tuned": "peers mpi tuned",
         "Open MPI": "peers mpi s",
         "Dask, replicate()": "peers replicate s",
@@ -105,8 +98,9 @@ class Results:
                     continue
                 for figure, value in (word.split("=") for word in rest.split()):
                     self._runs[f"{path.stem} {first} {figure}"].append(float(value))
-        if len(commits := facts["current-commit"] | facts["wave-commit"]) > 1:
-            raise SystemExit(f"The results mix {' and '.join(sorted(commits))}: measure again.")
+        for name, texts in facts.items():
+            if name.endswith("-commit") and len(texts) > 1:
+                raise SystemExit(f"The results mix {' and '.join(sorted(texts))}: measure again.")
         self.facts = {name: " or ".join(sorted(texts)) for name, texts in facts.items()}
 
     def __contains__(self, figure: str) -> bool:
@@ -143,121 +137,91 @@ def table(headings: list[str], rows: Iterable[list[str]]) -> str:
 
 
 def against_limit(results: Results, case: str) -> list[str]:
-    """The cells of a "SERIES CASE": its wire limit, its seconds, and those over the limit."""
-    seconds, limit = f"{case} s", f"{case} limit"
+    """The cells of a case: its wire limit, its seconds, and those over the limit."""
+    seconds, limit = f"release {case} s", f"release {case} limit"
     if limit not in results:
         return ["", results.cell(seconds), ""]
     over = cell(results[seconds] / results[limit])
     return [rounded(np.median(results[limit])), results.cell(seconds), over]
 
 
-def headline(results: Results) -> str:
+def jobs(results: Results, cases: Iterable[str]) -> str:
     rows = [
-        [title, *against_limit(results, f"defaults {case}"), results.cell(f"before {case} s")]
-        for case, title in JOBS.items()
-        if f"defaults {case} s" in results
+        [JOBS[case], *against_limit(results, case), results.cell(f"before {case} s")]
+        for case in cases
     ]
     return table(["Seconds", "Wire limit", "Plasmid", "Over the limit", "Version 2.1"], rows)
 
 
-def jobs(results: Results) -> str:
-    rows = []
-    for case, title in JOBS.items():
-        series = "defaults" if f"defaults {case} s" in results else "profiles"
-        clear = against_limit(results, f"current {case}")[1:]
-        rows.append([title, *against_limit(results, f"{series} {case}")[1:], *clear])
-    over = "Over its limit"
-    return table(["Seconds", "The defaults", over, "Clear text, one copy", over], rows)
+def short_title(case: str) -> str:
+    profile, _, variant = case.partition("-")
+    return f"`{profile}`, {variant}" if variant else f"`{profile}`"
+
+
+def costs(results: Results) -> str:
+    headings = {
+        "p50": "A task's wait, p50, s",
+        "p99": "p99, s",
+        "cpu": "CPU s for each GB",
+        "gb": "Peak memory, GB",
+    }
+    rows = [
+        [short_title(case), *(results.cell(f"release {case} {figure}") for figure in headings)]
+        for case in JOBS
+    ]
+    return table(["The same runs", *headings.values()], rows)
+
+
+def clear_text(results: Results) -> str:
+    rows = [
+        [
+            short_title(case),
+            *against_limit(results, f"{case}-clear"),
+            results.cell(f"first {case} s"),
+        ]
+        for case in JOBS
+        if f"release {case}-clear s" in results
+    ]
+    return table(["Seconds", "Wire limit", "Plasmid", "Over the limit", "First version"], rows)
 
 
 def waves(results: Results) -> str:
     rows = []
     for case, title in WAVES.items():
-        wait, calm, late, failed, tasks = (
-            results[f"wave {case} {figure}"] for figure in ("s", "calm", "late", "failed", "tasks")
+        wait, calm, failed, unread = (
+            results[f"release {case} {figure}"] for figure in ("s", "calm", "failed", "unread")
         )
-        failures = f"{failed.sum():.0f} of {tasks.sum():.0f}"
-        rows.append([title, cell(wait), cell(wait / calm), cell(late), failures])
-    headings = ["Wait, s", "Over a calm run", "Later reads, over calm", "Tasks failed"]
-    return table(["`wave`: a tenth of 40 nodes go", *headings], rows)
+        counts = [f"{failed.sum():.0f}", f"{unread.sum():.0f}"]
+        rows.append([title, cell(calm), cell(wait - calm), *counts])
+    return table(["Seconds", "Calm wait", "Added", "Failed calls", "Objects not read"], rows)
 
 
-def writes(results: Results) -> str:
+def versus(
+    results: Results, heading: str, figures: dict[str, tuple[str, str]], *, are_rates: bool
+) -> str:
     rows = []
-    for case, title in WRITES.items():
-        wait, calm, scatter, failed = (
-            results[f"writes {case} {figure}"] for figure in ("s", "calm", "scatter", "failed")
-        )
-        counts = [f"{failed.sum():.0f}", str(len(wait))]
-        rows.append([title, cell(calm), cell(wait - calm), cell(scatter), *counts])
-    headings = ["Calm wait, s", "Added, s", "Slowest scatter, s", "Failed calls", "Runs"]
-    return table(["`wave --writes`, with the defaults", *headings], rows)
-
-
-def rates(results: Results, unit: str, titles: dict[str, tuple[str, dict[str, str]]]) -> str:
-    rows = []
-    for title, (figure, peers) in titles.items():
-        theirs = [f"{name} {results.cell(f'current {key}', np.min)}" for name, key in peers.items()]
-        rows.append([title, results.cell(f"current {figure}", np.min), ", ".join(theirs)])
-    return table([unit, "Plasmid", "Peers"], rows)
-
-
-def large_objects(results: Results) -> str:
-    titles = {
-        "32 workers get it at once, ms": "resident ms",
-        "Their CPU time, over that of one worker's get": "resident cpu",
-        "Putting it, ms": "seal put",
-        "Sealing it as a draft, ms": "seal ms",
-    }
-    rows = [[title, results.cell(f"current {figure}")] for title, figure in titles.items()]
-    return table(["One object of 3 GB on one node", "Plasmid"], rows)
-
-
-def runtimes(results: Results) -> str:
-    broadcast = "current broadcast s"
-    titles = {
-        "`dense`, on Ray's object store in clear text with one copy": (
-            "peers ray s",
-            "defaults dense s",
-        ),
-        "The pipeline example, on Ray alone": ("current ray-pipeline s", "current pipeline s"),
-        "300 MB to 15 nodes at 1 Gbit/s, on Dask": ("peers dask s", broadcast),
-        "The same, with Dask's `replicate()`": ("peers replicate s", broadcast),
-        "The same, on Open MPI": ("peers mpi s", broadcast),
-        "The same, on Open MPI's pipeline, tuned by hand": ("peers mpi tuned", broadcast),
-    }
-    rows = [
-        [title, *map(results.cell, sides), results.ratio(*sides)] for title, sides in titles.items()
-    ]
-    return table(["Seconds", "Peer", "Plasmid", "Plasmid's speedup"], rows)
+    for title, (theirs, ours) in figures.items():
+        sides = [f"peers {theirs}", f"release {ours}"]
+        cells = [results.cell(side, np.min if are_rates else np.max) for side in sides]
+        rows.append([title, *cells, results.ratio(*(sides[::-1] if are_rates else sides))])
+    return table([heading, "Peer", "Plasmid", "Plasmid's speedup"], rows)
 
 
 def passages(results: Results) -> dict[str, str]:
     """What goes between the marks of each name."""
-    unmeasured = dict.fromkeys(("profiles-commit", "profiles-machine"), "not yet measured")
-    unmeasured["defaults-note"] = ""
-    return (
-        unmeasured
-        | results.facts
-        | {
-            "headline": headline(results),
-            "jobs": jobs(results),
-            "waves": waves(results),
-            "writes": writes(results),
-            "runtimes": runtimes(results),
-            "transfers": rates(results, "Gbit/s", TRANSFERS),
-            "large-objects": large_objects(results),
-            "small-objects": rates(results, "Thousands of objects a second", SMALL_OBJECTS),
-            "popular": results.cell("current popular s"),
-            "ray": results.ratio("peers ray s", "defaults dense s"),
-            "pair": results.cell("defaults pair gbit", np.min),
-            "pair-encrypted": results.cell("defaults pair-encrypted gbit", np.min),
-            "small-ucx": results.cell("defaults ucx gbit", np.min),
-            "ucx": results.ratio("current ucx gbit", "current pair gbit"),
-            "mooncake": results.ratio("current mooncake gbit", "current pair gbit"),
-            "valkey": results.ratio("current valkey mget", "current gather 1KB"),
-        }
-    )
+    return results.facts | {
+        "headline": jobs(results, HEADLINE),
+        "jobs": jobs(results, JOBS),
+        "costs": costs(results),
+        "clear-text": clear_text(results),
+        "waves": waves(results),
+        "runtimes": versus(results, "Seconds", RUNTIMES, are_rates=False),
+        "rates": versus(results, "Uncapped", RATES, are_rates=True),
+        "pair-clear": results.cell("release pair-clear gbit", np.min),
+        "ray": results.ratio("peers ray s", "release dense s"),
+        "ucx": results.ratio("peers ucx gbit", "release pair gbit"),
+        "valkey": results.ratio("peers valkey mget", "release small remote_get_many"),
+    }
 
 
 def plot_peers(results: Results) -> Figure:

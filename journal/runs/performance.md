@@ -3,8 +3,79 @@
 [Performance](../../docs/performance.md) shows one commit. This page has the runs that prepared those figures, and the figures of earlier commits that the documents once showed.
 Unless it says otherwise, each series ran on a fresh virtual machine with 32 AMD EPYC cores.
 
+## Version 3.0 against its goals
+**At d3eccc58, with the defaults, the warm run and the waves meet their goals, and the cold run misses its own.** [`bench/results`](../../bench/results) has every run, with a seed that nothing was tuned on. A figure is the median of three, with the worst in brackets.
+
+| | Goal | Measured | Verdict |
+|---|--:|--:|---|
+| `dense` cold, over the wire limit | 1.2 | 1.32 (1.59) | Missed |
+| `dense` warm | 1.35 | 1.31 (1.33) | **Met** |
+| The same as a shuffle | 1.35 | 1.26 (2.20) | **Met**, but not by the worst run |
+| `crumbs` as a shuffle, over `crumbs` | 0.33 | 0.36 (0.37) | Missed |
+| Added by a silent rack among 40 nodes, s | 2 | 0.37 (0.54) | **Met** |
+| Added by a tenth with notice, s | 2 | 0.08 (0.19) | **Met** |
+| Added by a silent rack among 600 nodes, s | 2 | 1.51 | Met in the only run for which there was time |
+
+Version 2.1 took turns with each run of `dense`, `crumbs` and `cohort`. The worst cold `dense` was this version's first run on a new machine, and met 15 s of CPU steal time. Version 2.1's first met 22 s, and no other run over 11.
+The slow shuffle of `dense`, 2.12 s against 1.21 twice, met only 3 s, and is not explained. We would have taken another machine if the builds had met 250 s of steal time, but the first was quiet.
+
+### What left the manual, and why
+**The manual now has only what was measured on the released code, three times.** It had mixed four commits, and its `dense` came from a benchmark that [kept most second copies on the producer](../dense-with-spread-copies.md).
+We had half an hour of an idle machine after the code froze, where the old list of cases needed two hours. Keeping the old tables under their commits' names was the other choice, but a reader takes a table in the manual for the product's.
+These are the figures that left, as the median and the worst.
+
+At c067aef4, in clear text with one copy: `wide` took 10.3 (10.4) s, in 15 racks 10.9 (11.0), `swarm` 7.18 (7.42), `crumbs` 10.1 (10.4), `cohort` 3.16 (3.23) and `rack` warm 1.15 (1.21).
+The pipeline example took 1.94 (2.59) s, and 3.37 (3.59) on Ray alone. Sixty nodes at 200 Mbit/s drew 1,000 objects each from one holder, by Zipf's law, in 1.11 (1.14) s.
+
+| Gbit/s | Plasmid | Peers |
+| --- | --: | --: |
+| 3 GB between two nodes at 25 Gbit/s, and 5 for a connection | 23.5 (20.7) |  |
+| 3 GB to each of three nodes at 100 Gbit/s, in all | 132 (123) |  |
+| 3 GB between two uncapped nodes | 94.1 (87.3) | UCX 210 (191), Mooncake 126 (118) |
+| The same, encrypted | 37.6 (37.2) |  |
+
+| One object of 3 GB on one node | Plasmid |
+| --- | --: |
+| 32 workers get it at once, ms | 136 (194) |
+| Their CPU time, over that of one worker's get | 0.80 (1.00) |
+| Putting it, ms | 102 (104) |
+| Sealing it as a draft, ms | 102 (111) |
+
+| Thousands of objects a second | Plasmid | Peers |
+| --- | --: | --: |
+| Remote `get_many`, 1 KB | 640 (604) | Valkey 1,390 (1,210) |
+| Remote `get_many`, 1 to 200 KB | 196 (187) |  |
+| `scatter`, 1 KB | 582 (560) | Valkey 1,650 (1,620) |
+| `scatter`, 1 to 200 KB | 131 (126) |  |
+| Single remote `get`, 1 KB | 38.2 (37.1) | Valkey 58.1 (56.5) |
+| Single local `get`, 1 KB | 321 (289) |  |
+
+| `wave`: a tenth of 40 nodes go | Wait, s | Over a calm run | Later reads, over calm | Tasks failed |
+| --- | --: | --: | --: | --: |
+| A rack falls silent; objects have two copies | 3.50 (3.52) | 1.07 (1.12) | 1.06 (1.16) | 0 of 360 |
+| The same, encrypted | 3.87 (4.08) | 1.02 (1.02) | 0.98 (1.14) | 0 of 360 |
+| Machines get 30 s of notice; objects have one copy | 3.65 (3.69) | 1.00 (1.06) | 1.10 (1.33) | 0 of 360 |
+| The same, encrypted | 3.96 (4.17) | 0.97 (1.10) | 1.04 (1.06) | 0 of 360 |
+
+At f325b8f0 an uncapped pair moved 102 (81.5) Gbit/s in clear text, and UCX on about as many cores, with ten processes, 100 (85.4). At 7203773b, in single runs:
+
+| `wave --writes`, with the defaults | Calm wait, s | Added, s | Slowest scatter, s | Failed calls | Runs |
+| --- | --: | --: | --: | --: | --: |
+| 40 nodes: a rack falls silent | 4.34 (4.34) | 0.46 (0.46) | 1.33 (1.33) | 0 | 1 |
+| The same, with the leading catalog | 4.41 (4.41) | 1.12 (1.12) | 1.37 (1.37) | 0 | 1 |
+| 40 nodes: a tenth get notice | 4.42 (4.42) | 0.73 (0.73) | 1.06 (1.06) | 0 | 1 |
+| 600 nodes: a rack falls silent, with the leading catalog | 7.66 (7.66) | 4.82 (4.82) | 8.99 (8.99) | 0 | 1 |
+| 1,000 nodes: a rack falls silent | 10.7 (10.7) | 6.04 (6.04) | 9.35 (9.35) | 0 | 1 |
+| 1,000 nodes: a tenth get notice | 10.3 (10.3) | 1.92 (1.92) | 3.77 (3.77) | 0 | 1 |
+
+### A rehearsal, and the peers
+One run each at 773a9b69, with the defaults and with almost no steal time: `dense` 1.97 s, warm 1.23, in clear text 1.48, `crumbs` 12.0, `cohort` 4.42, `rack` 3.83, `wide` 12.2 and `swarm` 12.2. The silent wave added 0.64 s, and that with notice 0.13.
+
+**A second machine was too busy to be fair to anybody.** Its host withheld 914 and 307 CPU s during Ray's two runs of `dense`, which took 92.4 and 68.2 s, and 1,285 s during a silent wave on 600 nodes, which added 8.5 s to 14.6.
+The shuffle took 6.87 and 6.39 s on Ray Data there, and 3.84 and 3.34 on Dask. So the manual keeps the peers' earlier runs, which are faster: [the shuffle's](../shuffles.md#against-the-main-job-and-against-others), and the best three of Ray's seven. Its other two took 54.0 and 64.1 s.
+
 ## Version 2.0 against its goals, at c067aef4
-**Four goals are met, and the others missed.** Only a put of 3 GB is slower than at e183981d, by less than the runs' spread. But `rack` takes 1.56 CPU s for each GB where it took 1.16. [`bench/results`](../../bench/results) has every run.
+**Four goals are met, and the others missed.** Only a put of 3 GB is slower than at e183981d, by less than the runs' spread. But `rack` takes 1.56 CPU s for each GB where it took 1.16. `bench/results` at 75cb22ab has every run.
 A figure is the median of three runs with a new seed, and the worst is in brackets. Rows marked \* have two runs, since time ran out. Later commits changed the failure detector and fixed bugs, and were not measured.
 
 | Time over the wire limit, unless stated | Goal | Measured | Verdict |

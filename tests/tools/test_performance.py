@@ -14,7 +14,7 @@ import measure
 
 ROOT = Path(__file__).resolve().parents[2]
 DOCUMENTS = ("README.md", "docs/performance.md")
-RESULTS = "bench/results/current.txt"
+RESULTS = "bench/results/release.txt"
 
 
 @pytest.fixture
@@ -50,10 +50,10 @@ def test_the_documents_and_plots_show_the_recorded_results(tree):
 def test_new_results_replace_the_figures_and_their_commit(tree):
     for results in tree.glob("bench/results/*"):
         set_commit(results, "abc1234")
-    for series, runs in (("defaults", (19, 5, 7)), ("before", (77.7,))):
+    for series, runs in (("release", (19, 5, 7)), ("before", (77.7,))):
         results = tree / f"bench/results/{series}.txt"
         lines = [line for line in results.read_text().splitlines() if line.split()[0] != "dense"]
-        lines += [f"dense s={seconds} limit=2 cpu=1" for seconds in runs]
+        lines += [f"dense s={seconds} limit=2 cpu=1 p50=1 p99=1 gb=1" for seconds in runs]
         results.write_text("\n".join(lines))
 
     make_figures(tree)
@@ -71,9 +71,6 @@ def test_results_of_two_commits_are_refused(tree, capfd):
     assert re.search("results mix.*abc1234", capfd.readouterr().err)
 
     set_commit(tree / RESULTS, "abc1234")
-    with pytest.raises(subprocess.CalledProcessError):
-        make_figures(tree)
-    set_commit(tree / "bench/results/wave.txt", "abc1234")
     make_figures(tree)
 
 
@@ -88,33 +85,26 @@ def test_measuring_all_series_gives_every_figure_from_one_commit(tree, monkeypat
 
     make_figures(tree)
     text = "".join((tree / document).read_text() for document in DOCUMENTS)
-    assert {*re.findall(r"(?<!before)-commit -->(.*?)<", text)} == {"abc1234"}
+    assert {*re.findall(r"(?<!before)(?<!first)-commit -->(.*?)<", text)} == {"abc1234"}
     jobs = re.search(r"<!-- jobs -->(.*?)<!-- end", text, re.S)[1]
-    assert jobs.count("4.25 (4.25)") == 2 * jobs.count("\n| `")
+    assert jobs.count("4.25 (4.25)") == jobs.count("\n| `") > 0
 
 
 @pytest.mark.parametrize("series", measure.SERIES)
 def test_the_results_have_as_many_runs_of_every_case_as_the_documents_say(series):
-    results, page = ROOT / f"bench/results/{series}.txt", (ROOT / DOCUMENTS[1]).read_text()
-    if f"<!-- {series}-commit -->not yet measured" in page:
-        assert not results.exists()
-        return
-    lines = results.read_text()
-    runs = Counter(re.findall(r"^([\w-]+) ", lines, re.M))
-    widest = ("wide", "racks", "swarm", "crumbs")
-    assert runs.keys() == measure.SERIES[series].keys()
-    if series == "writes" and "`writes` has single runs" in page:
-        return
-    assert runs >= Counter({case: 2 if case in widest else 3 for case in runs})
+    runs = Counter(
+        re.findall(r"^([\w-]+) ", (ROOT / f"bench/results/{series}.txt").read_text(), re.M)
+    )
+    assert runs == dict.fromkeys(measure.SERIES[series], 3)
 
 
 def test_measuring_records_each_run_and_reports_a_case_that_fails(tmp_path, monkeypatch):
     cases = {"good": measure.job("demo --nodes 7 --scale 0.02"), "bad": measure.job("unknown")}
-    monkeypatch.setitem(measure.SERIES, "current", cases)
+    monkeypatch.setitem(measure.SERIES, "release", cases)
     output = tmp_path / "results.txt"
-    arguments = ["current", "--commit=abc1234", f"--output={output}"]
+    arguments = ["release", "--commit=abc1234", f"--output={output}"]
 
     assert measure.main([*arguments, "--rounds=2"]) == 1
     assert measure.main([*arguments, "--rounds=1", "--append", "--cases=good"]) == 0
-    facts, run = r"commit: abc1234\nmachine: .*\n", r"good s=[\d.]+ cpu=[\d.]+\n"
+    facts, run = r"commit: abc1234\nmachine: .*\n", r"good s=[\d.]+ cpu=[\d.]+ p50=.* gb=.*\n"
     assert re.fullmatch(facts + run + run + facts + run, output.read_text())
