@@ -143,3 +143,38 @@ One machine can show the job's rate, its count or its width, but not all three, 
 2. **With a core for each of 600 nodes, does any call on a surviving machine fail in a wave during writes?** Five waves of each kind, with the catalog on etcd, beside bare TCP. With the newcomers and etcd that is 663 hosts, six to a machine.
 
 Sixteen machines first show that the build starts there, that a victim can cut itself off, and what their links carry.
+
+### The answers
+The first has [its own entry](time-at-full-size.md). To the second: **yes, calls still fail.** Ten of the eleven waves that finished failed no call. The first failed one scatter, which [has been fixed](waves-at-scale.md).
+Then, on the last set of machines, one wave and one calm run failed gathers, each on [a single machine that had all but lost its network](bugs/transfer-crawling-machine-holds-up-the-job.md). No byte was wrong.
+
+    plasmid bench wave --writes --variant silent --etcd --leader --encrypt --against tcp --runs 1 \
+        --scale 0.33 --arguments 1000 --seed $SEED --each-run runs --hosts hosts --secret-file secret --rank $RANK
+
+The 600 nodes shared 100 virtual machines of six cores, with ten more for the newcomers and three for etcd. A silent rack was ten whole machines. Notice went to 60 random nodes. The index had 99 MB.
+Most runs had a quarter of the lab's arguments, since a full one costs 50 core-hours. Bare TCP has one copy and clear text, and ran just after the wave. Times are in seconds.
+
+| Commit, and set of machines | Wave | The leading catalog goes | Arguments a task | Calm | In the wave | Bare TCP | Failed calls |
+|---|---|---|--:|--:|--:|--:|--:|
+| 773a9b69, first | Silent | Yes | 4,000 | 74.7 | 69.0 | 31.7 | **1** |
+| feee6b19, second | Notice | Yes | 1,000 | 22.7 | 23.2 | 17.5 | 0 |
+| | Silent | Yes | 1,000 | 27.6 | 21.5 | 14.2 | 0 |
+| | Notice | No | 4,000 | 75.6 | 58.4 | 32.4 | 0 |
+| 6085b249, with the fix, second | Silent | Yes | 4,000 | 59.4 | 62.7 | 30.4 | 0 |
+| | Silent | No | 1,000 | 18.8 | 16.6 | 13.4 | 0 |
+| | Notice | Yes | 1,000 | 21.3 | 19.3 | 16.0 | 0 |
+| d3eccc58, the release's code, third | Silent | Yes | 1,000 | 18.8 | 13.4 | 21.9 | 0 |
+| | Notice | No | 1,000 | 11.8 | **31.2** | 22.6 | 0 |
+| | Silent | No | 1,000 | 22.4 | 27.6 | 22.1 | 0 |
+| | Notice | Yes | 1,000 | 23.0 | **Not done after 200** | | **4** |
+| | Silent | Yes | 1,000 | 45.9 | We ran out of time | | 0 so far |
+| | Notice | No | 1,000 | 35.4 | 34.8 | 26.4 | 0 |
+| | Notice | Yes | 4,000 | **158.5** | We ran out of time | | **5, in the calm run** |
+
+- **These machines cannot show whether a wave adds 2 s.** Calm runs of one load on one set took from 12 to 46 s, and a wave that takes the slowest machine speeds the job up.
+- **We cannot tell whether the last rows are the machines' fault or the code's.** The third set was slower over bare TCP, and got slower as the runs went on. But no older commit ran there, and the loan's budget was spent.
+- Every run was 0.6 to 2.4 times bare TCP, where that was measured. At the full load it was about twice, because [all wait for the slowest home](time-at-full-size.md#what-is-left-to-gain).
+- Up to 244 arguments of a calm run landed on another node than was named, since their homes had stalled for over 0.8 s.
+- In the slow waves with notice, up to 38 of the 60 drains reached their deadline and logged `undrained` for one object, with no last copy left. All were on tasks' nodes, whose workers were probably still reading. That is not traced.
+
+**Our own mistakes** cost about a third of the budget. Twice we started two benchmarks in one command, and hosts joined the wrong one. Three waves ran on a build that lacked the fix that they were to test. And we queued the last five without looking at the first, so the crawling machine was never examined while it crawled.
