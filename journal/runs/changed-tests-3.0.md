@@ -46,4 +46,13 @@ A second independent tester (a model), who wrote none of these, read their diffs
 | A scatter whose home restarts | No longer expected to fail | Stricter |
 | The README's shell example | Runs without a copy of `examples` | Stricter |
 
-That tester also changed rules of two checkers, which [its own page](promise-check-3.0.md#the-rules-that-were-mended) lists. Nobody else has read those.
+That tester also changed rules of two checkers, which [its own page](promise-check-3.0.md#the-rules-that-were-mended) lists. The maintainers, who wrote none of those changes, then read them:
+
+| Rule | Verdict |
+|---|---|
+| A node may be passed over for 10 s after its link was choked | Accepted. That is the manual's rule, and the self-test refuses 10.1 s |
+| A list may raise after a death, if a living node was removed by force within `2 T` | Accepted. That is a second failure, and a short list is still refused |
+| A restarted holder that is cut off counts as failed | Accepted. It extends the rule for a home to every holder |
+| Opening a shuffle may fail as a put does | Accepted. The rule for puts then asks for a cause |
+| The fault test lets a drained node be its own scatter's last resort | **Looser.** That the copy was handed on is now checked only when the node stops |
+| The published figures need exactly three runs, from one commit | Not read. Its author says that the exemption above is gone |
