@@ -146,7 +146,7 @@ Sixteen machines first show that the build starts there, that a victim can cut i
 
 ### The answers
 The first has [its own entry](time-at-full-size.md). To the second: **yes, calls still fail.** Ten of the eleven waves that finished failed no call. The first failed one scatter, which [has been fixed](waves-at-scale.md).
-Then, on the last set of machines, one wave and one calm run failed gathers, each on [a single machine that had all but lost its network](bugs/transfer-crawling-machine-holds-up-the-job.md). No byte was wrong.
+Then, on the last set of machines, one wave and one calm run failed gathers, each on [a single machine that had all but lost its network](runs/crawling-machine.md). No byte was wrong.
 
     plasmid bench wave --writes --variant silent --etcd --leader --encrypt --against tcp --runs 1 \
         --scale 0.33 --arguments 1000 --seed $SEED --each-run runs --hosts hosts --secret-file secret --rank $RANK

@@ -5,7 +5,6 @@ with which an independent review first showed the bug. The [known issues](../../
 [the cost of all the fixes together](../runs/cost-of-1.1.md) was measured separately.
 
 ## Still open
-- [One machine that has all but lost its network fails its own reads, and holds up the whole job](transfer-crawling-machine-holds-up-the-job.md)
 - [An error can be late when one fault hands over to another](transfer-late-after-overlapping-faults.md)
 - [A few of the simulator's seeds in 10,000 fail](jobs-rare-seeds-fail.md)
 - [Single puts can take the room that their readers need](store-single-puts-book-nothing.md)

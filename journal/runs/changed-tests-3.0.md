@@ -55,4 +55,4 @@ That tester also changed rules of two checkers, which [its own page](promise-che
 | A restarted holder that is cut off counts as failed | Accepted. It extends the rule for a home to every holder |
 | Opening a shuffle may fail as a put does | Accepted. The rule for puts then asks for a cause |
 | The fault test lets a drained node be its own scatter's last resort | **Looser.** That the copy was handed on is now checked only when the node stops |
-| The published figures need exactly three runs, from one commit | Not read. Its author says that the exemption above is gone |
+| Each published case needs exactly three runs | Stricter: the exemption above is gone. The check that two series share a commit went when they became one |

@@ -6,7 +6,7 @@ A later fix may have removed some. The confirmed bugs are the [known issues](../
 ## Could be a loss or a wrong answer
 | What | Evidence |
 |---|---|
-| One wave in six on 600 nodes failed four tasks. One error was a false `ObjectLost`, and the others were not kept | [Separate machines](../real-machines.md). Version 3 gave [such errors on one crawling machine](../bugs/transfer-crawling-machine-holds-up-the-job.md) |
+| One wave in six on 600 nodes failed four tasks. One error was a false `ObjectLost`, and the others were not kept | [Separate machines](../real-machines.md). Version 3 gave [such errors on one crawling machine](crawling-machine.md) |
 | A node evicted cached copies whose owner was paused and whose home was frozen, when a stopping node offered it a last copy | `test_a_stopping_node_costs_a_paused_worker_no_possible_last_copy` failed once at 2c9bd638 on overloaded cores, and passed eight times after. Its cause is unknown. [Neither 820 runs nor about 4,000 forced orders](#the-evicted-cache) show a way to it |
 | `locations` gave no holder, and no error, for a job's object just after its only holder had thawed | `test_locations_raises_only_for_the_objects_that_a_paused_node_may_have` failed once at 892eef05. [Fixed](../bugs/jobs-locations-was-empty-after-a-thaw.md) |
 | Freed objects were listed nine times, and one was served | An independent tester's run with a rack's outage. [Its likely cause is gone](../bugs/jobs-free-dies-with-its-recorders.md), and a test plays that outage |

@@ -46,7 +46,7 @@ No run showed wrong bytes, a short list or a crash, or lost an object while one 
 | `defaults`, 1 | A get raised `ObjectLost` for an object that was freed `26 T` before. Its job had ended, its founder had restarted twice, and the catalog was sound | **Open.** The guarantees allow it for a job that "ended long ago", but name no time. The frozen list does not allow it, so the rule stays |
 
 ### The rules that were mended
-Each has a new case in the self-test, at the edge of what it allows. Nobody else has read them. [Three others were tightened](loosened-checks.md#a-second-reading-up-to-1e04b283).
+Each has a new case in the self-test, at the edge of what it allows. [The maintainers have read them](changed-tests-3.0.md#the-last-changes). [Three others were tightened](loosened-checks.md#a-second-reading-up-to-1e04b283).
 
 | Where | Rule | Why it was wrong | Now |
 |---|---|---|---|
