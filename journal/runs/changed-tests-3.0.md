@@ -56,3 +56,11 @@ That tester also changed rules of two checkers, which [its own page](promise-che
 | Opening a shuffle may fail as a put does | Accepted. The rule for puts then asks for a cause |
 | The fault test lets a drained node be its own scatter's last resort | **Looser.** That the copy was handed on is now checked only when the node stops |
 | Each published case needs exactly three runs | Stricter: the exemption above is gone. The check that two series share a commit went when they became one |
+
+### A test that raced with a repair
+`test_a_reader_never_evicts_last_copies` failed once in three runs of the suite. It wanted two refusals in turn to say that the cache was in doubt. A refusal comes at a tick, so the second came at the third tick after the loss.
+The heir makes that cache primary at the fourth tick, or in 2 of 76 trials at the third, and the refusal then rightly names primaries. Nothing was evicted.
+Our first guess, a longer `--timeout`, would not have helped, since both follow the ticks.
+
+The test now runs in both orders. Each call must name the doubt when it is first, and the doubt or the primaries when it is second. An independent tester (a model) read it with another pattern for the second refusal, and found it nearly as strict:
+the second call may meet only primaries, and a stall of 3 to 6 s could still make the first one race.

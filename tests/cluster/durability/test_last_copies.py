@@ -214,8 +214,9 @@ def test_a_repair_is_made_and_a_silent_workers_last_copies_are_kept(
     wait_until(lambda: reader.stats()["objects"] == 2, "the copies are dropped")
 
 
+@pytest.mark.parametrize("order", [("get", "put"), ("put", "get")], ids=" then ".join)
 @pytest.mark.parametrize("way_out", ["a disk", "an unused dataset"])
-def test_a_reader_never_evicts_last_copies(start_cluster, scratch, way_out):
+def test_a_reader_never_evicts_last_copies(start_cluster, scratch, way_out, order):
     options = {"spill_dir": scratch} if way_out == "a disk" else {}
     cluster = start_cluster(3, store="32MiB", timeout="2m", full_timeout=3, **options)
     maker, reader, other = map(cluster.connect, range(3))
@@ -227,10 +228,13 @@ def test_a_reader_never_evicts_last_copies(start_cluster, scratch, way_out):
     time.sleep(3)  # Nothing shows that the doubt has begun.
     reader.get(other.put(bytes(8 * MIB))).release()
     assert all(map(reader.contains, refs))
-    refused = pytest.raises(plasmid.StoreFull, match="a loss may have left no other copy")
-    for call in lambda data: reader.get(other.put(data)).release(), reader.put:
+    calls = {"get": lambda data: reader.get(other.put(data)).release(), "put": reader.put}
+    # Each refusal takes a tick, so by the second the heir may have made these copies primaries.
+    reasons = (doubt := "a loss may have left no other copy"), f"{doubt}|Most primary copies"
+    for name, reason in zip(order, reasons, strict=True):
+        refused = pytest.raises(plasmid.StoreFull, match=reason)
         with contextlib.nullcontext() if options else refused:
-            call(bytes(13 * MIB))
+            calls[name](bytes(13 * MIB))
         assert all(map(reader.contains, refs))
 
 
