@@ -28,6 +28,9 @@ def test_the_drain_of_their_holder_does_not_have_a_full_owner_record_them(confin
     store = cluster.connect()
     refs = fill(store, detached=True)[:3000]
     for name in cluster.names[1:]:
+        # A record has room for three, so the last report must not overtake theirs.
+        if name == cluster.names[4]:
+            wait_until(lambda: {*map(len, store.locations_many(refs))} == {4}, "three are recorded")
         store.push(refs, name).wait()
     cluster.connect(4).drain()
     assert not any(cluster.names[4] in store.locations(ref) for ref in refs[::100])
