@@ -68,4 +68,4 @@ the second call may meet only primaries, and a stall of 3 to 6 s could still mak
 ### A test that assumed an order of reports
 `test_the_drain_of_their_holder_does_not_have_a_full_owner_record_them` failed once in four runs of the suite. It pushes to four nodes, of which a full owner records three, and took the fourth for the one that is declined.
 But a holder reports after its push has returned. In 20 of 1,500 overloaded trials the fourth's first report overtook another's, and the owner declined that other one. Where we counted before the drain too, the drain had added nothing.
-The test now waits for the first three to be recorded. Its assertion is the same, and 900 such trials passed. Nobody else has read that change.
+The test now waits for the first three to be recorded. Its assertion is the same, and 900 such trials passed. An independent tester (a model) read the change, and found it as strict.
