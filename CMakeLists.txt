@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(plasmid VERSION 3.0.0 LANGUAGES CXX)
+project(plasmid VERSION 3.1.0 LANGUAGES CXX)
 
 # None of these four switches has a measured gain. The first three have no journal entry.
 # Adds the Python package. Off so that a C++ build needs no Python; `make` and pip turn it on.

@@ -1,5 +1,5 @@
 # The command and the Python package, for the Helm chart and as a base for workers.
-#   docker build --file deploy/Dockerfile --tag plasmid:3.0.0 .
+#   docker build --file deploy/Dockerfile --tag plasmid:3.1.0 .
 FROM debian:12-slim AS build
 RUN apt-get update && apt-get install --yes --no-install-recommends make
 WORKDIR /src

@@ -22,8 +22,10 @@ namespace plasmid::wire {
 
 static_assert(std::endian::native == std::endian::little);
 
-inline constexpr std::uint16_t kProtocolVersion = 36;
+inline constexpr std::uint16_t kProtocolVersion = 37;
 inline constexpr std::uint16_t kOldestProtocolVersion = 36;
+// The protocol of release 3.1. What that release added is sent only to a party that has it.
+inline constexpr std::uint16_t kChecksSince = 37;
 
 // The versions that one process speaks.
 struct Protocols {
