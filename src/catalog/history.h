@@ -7,6 +7,15 @@
 
 namespace plasmid::catalog {
 
+// The row that every commit writes. It begins with the cluster's id and the revision.
+inline const RowKey kHeadKey(1, static_cast<char>(Table::kHistory));
+
+inline std::uint64_t revision_in(const std::string& head) {
+  FieldReader fields(std::as_bytes(std::span(head)));
+  fields.take<std::uint64_t>();
+  return fields.take<std::uint64_t>();
+}
+
 struct History {
   // A start that writes nothing takes none, so a crash loop does not use them up.
   static constexpr std::size_t kMostEpochs = 1024;

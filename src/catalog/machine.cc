@@ -115,7 +115,7 @@ void Machine::write_head() {
   const std::uint8_t is_outdated = history_.is_outdated ? 1 : 0;
   Fields head = Fields().add(history_.cluster).add(history_.revision).add(is_outdated);
   head.add(history_.writers.newest).add(history_.writers.oldest);
-  round_.batch.rows[text_of(bytes_of(kHead))] = text_of(head.bytes());
+  round_.batch.rows[kHeadKey] = text_of(head.bytes());
 }
 
 void Machine::write_lists() {

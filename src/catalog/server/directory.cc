@@ -6,8 +6,10 @@
 
 #include <filesystem>
 
+#include "catalog/history.h"
 #include "catalog/server/storage.h"
 #include "os/fd.h"
+#include "os/paths.h"
 
 namespace plasmid::catalog {
 namespace {
@@ -15,6 +17,7 @@ namespace {
 constexpr int kApplication = 0x504c534d;  // "PLSM"
 const std::string kDatabase = "catalog.db";
 const std::string kUnfinished = "catalog.new";
+const std::string kWatermark = "catalog.revision";
 
 using Statement = std::unique_ptr<sqlite3_stmt, decltype(&sqlite3_finalize)>;
 
@@ -34,13 +37,38 @@ Result<os::Fd> lock(const std::string& dir) {
   return fail(ErrorCode::kInvalidArgument, fmt::format("another catalog is using --dir {}", dir));
 }
 
+// The revision of the last commit, apart from the database. SQLite takes a missing log for an empty
+// one, and a damaged frame for the log's end, so it would go back in time and say nothing.
+// It is written after the commit and never synced, so it may lag but is never ahead.
+class Watermark {
+ public:
+  explicit Watermark(const os::Fd& directory)
+      : file_(openat(directory.get(), kWatermark.c_str(), O_RDWR | O_CREAT | O_NOFOLLOW | O_CLOEXEC,
+                     S_IRUSR | S_IWUSR)) {}
+
+  std::uint64_t read() const {
+    Record record{};
+    const bool is_whole = pread(file_.get(), record.data(), sizeof record, 0) == sizeof record;
+    return is_whole && record == record_of(record[0]) ? record[0] : 0;
+  }
+  void write(std::uint64_t revision) const {
+    std::ignore = pwrite(file_.get(), record_of(revision).data(), sizeof(Record), 0);
+  }
+
+ private:
+  using Record = std::array<std::uint64_t, 2>;
+  static Record record_of(std::uint64_t revision) {
+    return {revision, checksum_of(bytes_of(revision))};
+  }
+
+  os::Fd file_;
+};
+
 class Database final : public Storage {
  public:
   explicit Database(std::string path, os::Fd locked = {})
       : path_(std::move(path)), lock_(std::move(locked)) {
-    sqlite3* opened = nullptr;
-    sqlite3_open_v2(path_.c_str(), &opened, SQLITE_OPEN_READWRITE, nullptr);
-    db_.reset(opened);
+    open_file();
   }
 
   // The lock is kept, so the log's index is in this process and needs no shared memory.
@@ -52,8 +80,7 @@ class Database final : public Storage {
 
   Result<Rows> load() override {
     if (auto known = check_format(); !known) return fail(known.error());
-    if (auto set = run("PRAGMA journal_mode = WAL; PRAGMA journal_size_limit = 8388608"); !set)
-      return fail(set.error());
+    if (auto opened = open_log(); !opened) return fail(opened.error());
     // A catalog that was killed may have left a commit in the page cache, which nodes now get to
     // see.
     const os::Fd log(open((path_ + "-wal").c_str(), O_RDONLY | O_CLOEXEC));
@@ -68,6 +95,15 @@ class Database final : public Storage {
     }
     if (status != SQLITE_DONE) return failure();
     rows_ = rows.size();
+    const auto head = rows.find(kHeadKey);
+    const std::uint64_t revision = head == rows.end() ? 0 : revision_in(head->second);
+    if (const std::uint64_t confirmed = watermark_.emplace(lock_).read(); revision < confirmed) {
+      sqlite3_db_config(db_.get(), SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, 1, nullptr);  // Keeps the log.
+      return failure(fmt::format(
+          "it ends at revision {}, and {} was confirmed, so its log is damaged or missing. To run "
+          "it all the same, as an old copy, remove {}",
+          revision, confirmed, kWatermark));
+    }
     return rows;
   }
 
@@ -75,12 +111,68 @@ class Database final : public Storage {
 
   Result<> commit(const Batch& batch) override {
     if (batch.empty()) return {};
+    if (auto whole = check_log_size(); !whole) return whole;
     Result<> done = write(batch);
     if (!done) std::ignore = run("ROLLBACK");
+    if (auto kept = follow_log(); done && !kept) return kept;
+    const auto head = batch.rows.find(kHeadKey);
+    if (done && watermark_ && head != batch.rows.end() && head->second)
+      watermark_->write(revision_in(*head->second));
     return done;
   }
 
  private:
+  void open_file() {
+    db_.reset();
+    sqlite3* opened = nullptr;
+    sqlite3_open_v2(path_.c_str(), &opened, SQLITE_OPEN_READWRITE, nullptr);
+    db_.reset(opened);
+  }
+
+  std::optional<struct stat> log_at_path() const {
+    struct stat status{};
+    return stat((path_ + "-wal").c_str(), &status) == 0 ? std::optional(status) : std::nullopt;
+  }
+
+  // The read makes SQLite open the log.
+  Result<> open_log() {
+    auto set = run(
+        "PRAGMA journal_mode = WAL; PRAGMA journal_size_limit = 8388608; PRAGMA schema_version");
+    if (!set) return set;
+    const auto opened = log_at_path();
+    if (!opened) return failure("its log has been removed");
+    log_ = opened;
+    return {};
+  }
+
+  // A further commit would pad the log with zeros, and a checkpoint copy those into the database.
+  Result<> check_log_size() const {
+    const auto now = log_at_path();
+    if (!log_ || !now || now->st_ino != log_->st_ino || now->st_size >= log_->st_size) return {};
+    return failure("its log has been truncated while in use");
+  }
+
+  // If the log has been removed, SQLite's descriptor still has every commit, and no restart would.
+  Result<> follow_log() {
+    if (!log_) return {};
+    if (const auto now = log_at_path(); now && now->st_ino == log_->st_ino) {
+      log_ = now;
+      return {};
+    }
+    if (has_moved()) return failure(kHasMoved);
+    if (auto saved = run("PRAGMA wal_checkpoint(TRUNCATE)"); !saved) return saved;
+    open_file();
+    log_->st_ino = 0;
+    return configure(syncs_).and_then([this] { return open_log(); });
+  }
+
+  // No later start would find what has been written.
+  bool has_moved() const {
+    int has = 0;
+    sqlite3_file_control(db_.get(), "main", SQLITE_FCNTL_HAS_MOVED, &has);
+    return has != 0;
+  }
+
   tl::unexpected<Error> failure(std::string why = "") const {
     if (why.empty()) why = sqlite3_errmsg(db_.get());
     return fail(ErrorCode::kSystem, fmt::format("cannot use {}: {}", path_, why));
@@ -104,7 +196,7 @@ class Database final : public Storage {
 
   Result<> check_format() {
     const Statement row =
-        prepare("SELECT * FROM pragma_application_id, pragma_user_version, pragma_quick_check(1)");
+        prepare("SELECT * FROM pragma_application_id, pragma_user_version, pragma_quick_check");
     if (!row || sqlite3_step(row.get()) != SQLITE_ROW) return failure();
     if (sqlite3_column_int(row.get(), 0) != kApplication) return failure("it is not a catalog");
     if (const int format = sqlite3_column_int(row.get(), 1); format != kFormat) {
@@ -142,16 +234,18 @@ class Database final : public Storage {
     }
     if (auto done = run("COMMIT"); !done) return done;
     rows_ = rows;
-    int has_moved = 0;  // No later start would find what has been written.
-    sqlite3_file_control(db_.get(), "main", SQLITE_FCNTL_HAS_MOVED, &has_moved);
-    if (has_moved != 0) return failure("it has been removed or replaced while in use");
+    if (has_moved()) return failure(kHasMoved);
     return {};
   }
+
+  static constexpr const char* kHasMoved = "it has been removed or replaced while in use";
 
   const std::string path_;
   const os::Fd lock_;
   bool syncs_ = true;
   std::uint64_t rows_ = 0;
+  std::optional<Watermark> watermark_;  // Both are set by load().
+  std::optional<struct stat> log_;      // As of the last write.
   std::unique_ptr<sqlite3, decltype(&sqlite3_close)> db_{nullptr, sqlite3_close};
 };
 
@@ -161,9 +255,25 @@ std::filesystem::path absolute_path(const std::string& dir) {
   return std::filesystem::absolute(dir, ignored);
 }
 
+// Whoever can write to the directory can replace the records, or have the catalog write through a
+// link. A parent that all can write to is allowed, since many volumes of containers are such.
+Result<> check_private(const std::filesystem::path& path) {
+  const std::vector<os::PathEntry> way = os::entries_on_the_way(path);
+  for (const os::PathEntry& entry : way) {
+    const bool is_anothers = entry.status.st_uid != geteuid() && entry.status.st_uid != 0;
+    const bool is_open = &entry == &way.back() && (entry.status.st_mode & S_IWOTH) != 0;
+    if (!is_open && !(is_anothers && entry.is_in_public)) continue;
+    return fail(ErrorCode::kInvalidArgument,
+                fmt::format("another user could write to --dir {}, by way of {}; give a directory "
+                            "that is only yours",
+                            path.string(), entry.path.string()));
+  }
+  return {};
+}
+
 Result<> write_database(const std::string& path, const Batch& first, bool syncs) {
-  const os::Fd file(
-      open(path.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, S_IRUSR | S_IWUSR));
+  unlink(path.c_str());
+  const os::Fd file(open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, S_IRUSR | S_IWUSR));
   if (!file) return os::last_error("make " + path);
   Database database(path);
   const std::string schema = fmt::format(
@@ -184,6 +294,7 @@ Result<> make_directory(const std::string& dir, const Batch& first, bool syncs) 
   std::filesystem::create_directories((path / "").parent_path().parent_path(), error);
   if (mkdir(path.c_str(), S_IRWXU) != 0 && errno != EEXIST)
     return os::last_error("make --dir " + dir);
+  if (auto safe = check_private(path); !safe) return safe;
   const Result<os::Fd> locked = lock(dir);
   if (!locked) return fail(locked.error());
   for (const auto& entry : std::filesystem::directory_iterator(path, error)) {

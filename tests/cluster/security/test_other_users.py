@@ -83,6 +83,18 @@ def join_as(scratch, start_node):
         yield start
 
 
+@acts_as_others
+def test_a_catalog_is_not_made_in_a_directory_that_another_user_has_planted(scratch):
+    scratch.chmod(0o1777)
+    program, planted = shutil.copy(machine.native_binary(), scratch), scratch / "planted"
+    planted.mkdir()
+    os.chown(planted, INTRUDER, -1)
+    for directory in planted, planted / "records":
+        refused = run(program, "catalog", f"--dir={directory}", "--init")
+        assert refused.returncode == 1 and "another user could write" in refused.stderr
+    run(program, "catalog", f"--dir={scratch}/own", "--init", user=VICTIM, check=True)
+
+
 def test_one_users_nodes_need_no_secret_on_loopback(start_node, join_as):
     join = join_as()
     a, b = (start_node(name, join)[0] for name in "ab")
