@@ -257,11 +257,13 @@ std::filesystem::path absolute_path(const std::string& dir) {
 
 // Whoever can write to the directory can replace the records, or have the catalog write through a
 // link. A parent that all can write to is allowed, since many volumes of containers are such.
-Result<> check_private(const std::filesystem::path& path) {
+Result<> make_private(const std::filesystem::path& path) {
   const std::vector<os::PathEntry> way = os::entries_on_the_way(path);
   for (const os::PathEntry& entry : way) {
     const bool is_anothers = entry.status.st_uid != geteuid() && entry.status.st_uid != 0;
-    const bool is_open = &entry == &way.back() && (entry.status.st_mode & S_IWOTH) != 0;
+    const mode_t mode = entry.status.st_mode;
+    const bool is_open = &entry == &way.back() && (mode & S_IWOTH) != 0 &&
+                         (is_anothers || chmod(entry.path.c_str(), mode & ~S_IWOTH) != 0);
     if (!is_open && !(is_anothers && entry.is_in_public)) continue;
     return fail(ErrorCode::kInvalidArgument,
                 fmt::format("another user could write to --dir {}, by way of {}; give a directory "
@@ -294,7 +296,7 @@ Result<> make_directory(const std::string& dir, const Batch& first, bool syncs) 
   std::filesystem::create_directories((path / "").parent_path().parent_path(), error);
   if (mkdir(path.c_str(), S_IRWXU) != 0 && errno != EEXIST)
     return os::last_error("make --dir " + dir);
-  if (auto safe = check_private(path); !safe) return safe;
+  if (auto safe = make_private(path); !safe) return safe;
   const Result<os::Fd> locked = lock(dir);
   if (!locked) return fail(locked.error());
   for (const auto& entry : std::filesystem::directory_iterator(path, error)) {

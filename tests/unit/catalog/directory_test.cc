@@ -125,16 +125,16 @@ TEST_F(CatalogDirectory, AFlippedBitInTheLogIsNoticedAndTheLogIsKept) {
   EXPECT_THAT(reopen(), SizeIs(12));
 }
 
-TEST_F(CatalogDirectory, InitFollowsNoLinkAndRefusesADirectoryThatAllCanWriteTo) {
+TEST_F(CatalogDirectory, InitFollowsNoLinkAndClosesADirectoryThatAllCanWriteTo) {
   const std::string inner = dir_ + "/inner";
   std::filesystem::create_directory(inner);
   std::ofstream(dir_ + "/thesis") << "work";
   std::filesystem::create_symlink(dir_ + "/thesis", inner + "/catalog.new");
   std::filesystem::permissions(inner, std::filesystem::perms::all);
-  EXPECT_FALSE(make_directory(inner, {.rows = {{"a", "1"}}}, false));
-  std::filesystem::permissions(inner, std::filesystem::perms::owner_all);
   EXPECT_TRUE(make_directory(inner, {.rows = {{"a", "1"}}}, false));
   EXPECT_EQ(std::filesystem::file_size(dir_ + "/thesis"), 4);
+  EXPECT_EQ(std::filesystem::status(inner).permissions() & std::filesystem::perms::others_write,
+            std::filesystem::perms::none);
 }
 
 }  // namespace
