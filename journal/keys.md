@@ -39,6 +39,15 @@ We also expected that a request must not be repeated after its put has given up.
 | A row for each request | A million single puts make a million rows, and a free must search for its row |
 | **A row for each 32 neighbouring numbers of a share** | A free names its rows, and since a dead record is harmless, none needs a tombstone |
 
+| How the keys of an output are written together | Outcome |
+|---|---|
+| The client lists what is under the output, and then writes | Two runs both see nothing, and mix their files |
+| One key for a whole output, which names a manifest | Every reader and every save would have to learn it, and the files would have no keys |
+| All pages stay unanswered until the last, so that a reconnection repeats them | The node holds the whole group in its heap, and an older catalog answers them anyway |
+| **The catalog keeps each page in memory, and the last one checks and writes them all** | Chosen. After the catalog's restart the worker sends them again. An older node or catalog writes page by page, as it did |
+
+A root, such as an output's key, must have nothing or exactly the group's keys. To fill the gaps of a subset would change an output that an earlier run has confirmed.
+
 ## Measurements
 These are single runs on three cores of a machine with a load of about 100, so they show proportions and not limits. The first four are from `plasmid bench keys`, with two nodes, two copies and synced commits.
 
@@ -67,7 +76,7 @@ A standby reads each page from its last chunk on, and starts again if that has c
 ## What it costs
 - A put with a key waits for a commit, and raises while the catalog is away.
 - A small put of a key's own bytes sends them twice. A large put asks the catalog once more, and if the object's holder has just died, it waits for that verdict.
-- A request has at most 4 MiB, so a call with more keys commits in several parts. To commit a million at once would stall the catalog for seconds.
+- A request has at most 4 MiB, so a call with more keys commits in several parts. Only a group commits at once, and the catalog answers nobody meanwhile.
 - A node that dies between a put and its `FreeUnnamed` leaves an object with no key, until the job ends. So does a worker that dies before it has asked.
 - "The same bytes" means the same size and 64-bit checksum, as everywhere in a ref.
 

@@ -21,6 +21,9 @@ target_link_libraries(client_stress PRIVATE plasmid::client)
 add_executable(client_waits cluster/client_waits.cc)
 target_link_libraries(client_waits PRIVATE plasmid::client)
 
+add_executable(client_keys cluster/client_keys.cc)
+target_link_libraries(client_keys PRIVATE plasmid::client)
+
 add_executable(client_restart cluster/client_restart.cc)
 target_link_libraries(client_restart PRIVATE plasmid::client)
 

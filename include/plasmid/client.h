@@ -37,14 +37,6 @@ struct Owned {
   std::vector<Ref> refs{};  // A thousand at most. Their homes may differ from the originals'.
 };
 
-struct DatasetOptions {
-  Wait wait{};
-  // It is kept on this many nodes, and a lost copy is made again. Nothing means a job's default.
-  std::optional<std::uint32_t> copies{};
-  std::string label{};                // For listings. The default is the path,
-  std::vector<std::string> labels{};  // or for the first paths of put_datasets(), these.
-};
-
 // One of several calls, on any nodes and in any order, that share a save or a load.
 struct SavePart {
   static constexpr std::uint32_t kMost = 10'000;
@@ -339,9 +331,12 @@ class Client {
   // put_many(), where each object is given as for put_joined().
   [[nodiscard]] std::vector<Result<Ref>> put_many_joined(
       std::span<const std::span<const Bytes>> objects, const PutOptions& options = {});
-  // Puts the bytes of each file into a job. If one fails, all do, and no key is written.
+  // Puts the bytes of each file into a job, and writes all their keys or none. A directory whose
+  // key ends with a slash is an empty object. It gives kKeyExists unless each of `roots`, with all
+  // that is under ROOT/, has no keys, or exactly this call's with the same bytes.
   [[nodiscard]] std::vector<Result<Ref>> put_files(std::span<const std::string> paths,
-                                                   const PutOptions& options);
+                                                   const PutOptions& options,
+                                                   std::span<const std::string> roots = {});
   // Places buffers[i] on nodes[i]. The whole may be larger than this node's store.
   [[nodiscard]] std::vector<Result<Ref>> scatter(std::span<const Bytes> buffers,
                                                  std::span<const Address> nodes,
@@ -403,8 +398,8 @@ class Client {
                                                 const Wait& wait = {});
   [[nodiscard]] Result<> wait_for_keys(const Job& job, std::string_view prefix, std::uint64_t count,
                                        const Wait& wait = {});
-  // Names objects that this node has put into the job, and gives what each key names then. Unless
-  // it gives kInvalidArgument, those that no key names are freed, even after an error.
+  // Names objects that this node has put into the job, and gives what each key names then. Those
+  // whose keys name others are freed. A call that fails frees none, and can be repeated.
   [[nodiscard]] Result<std::vector<Keyed>> write_keys(const Job& job,
                                                       std::span<const KeyWrite> writes,
                                                       const Wait& wait = {});

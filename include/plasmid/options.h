@@ -73,6 +73,14 @@ struct JobOptions {
   bool detached = false;
 };
 
+struct DatasetOptions {
+  Wait wait{};
+  // It is kept on this many nodes, and a lost copy is made again. Nothing means a job's default.
+  std::optional<std::uint32_t> copies{};
+  std::string label{};                // For listings. The default is the path,
+  std::vector<std::string> labels{};  // or for the first paths of put_datasets(), these.
+};
+
 struct DrainOptions {
   Wait wait{};
   // Drains even if objects will die with their owners on this node, so that a worker cannot hold up

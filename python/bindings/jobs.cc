@@ -62,11 +62,12 @@ nb::dict list_keys(nb::handle store, nb::handle object, nb::handle text, Timeout
 }
 
 nb::list put_files(nb::handle store, nb::handle job, nb::handle keys,
-                   const std::vector<std::filesystem::path>& files, std::int64_t copies) {
+                   const std::vector<std::filesystem::path>& files, std::int64_t copies,
+                   const std::vector<std::string>& roots) {
   Client& client = client_of(store);
   const PutKeywords how(copies, false, job, keys, files.size());
   const std::vector<std::string> paths(files.begin(), files.end());
-  const auto put = [&](const Wait& wait) { return client.put_files(paths, how.with(wait)); };
+  const auto put = [&](const Wait& wait) { return client.put_files(paths, how.with(wait), roots); };
   return hand_over(client, blocking({}, put), how.lifetime());
 }
 
@@ -155,7 +156,8 @@ void bind_jobs(nb::module_& module) {
   module.def("lookup", &look_up_key, "store"_a, "job"_a.none(), "key"_a.none(), "timeout"_a.none());
   module.def("list_keys", &list_keys, "store"_a, "job"_a.none(), "prefix"_a.none(),
              "timeout"_a.none());
-  module.def("put_files", &put_files, "store"_a, "job"_a, "keys"_a.none(), "paths"_a, "copies"_a);
+  module.def("put_files", &put_files, "store"_a, "job"_a, "keys"_a.none(), "paths"_a, "copies"_a,
+             "roots"_a = std::vector<std::string>());
   module.def("replace_key", &replace_key, "store"_a, "job"_a, "key"_a, "old"_a, "new"_a);
   module.def("save_job", &save_job, "store"_a, "job"_a.none(), "url"_a, "timeout"_a.none(),
              "part"_a);

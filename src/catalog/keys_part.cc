@@ -9,6 +9,8 @@
 namespace plasmid::catalog {
 namespace {
 
+using Outcome = wire::Clashes::Outcome;
+
 // A row has the records of this many neighbouring objects, since the storage pays by the row.
 constexpr std::uint64_t kKeysInRow = 32;
 constexpr std::size_t kKeysInStep = 4096;  // Of a sweep or a page.
@@ -135,36 +137,117 @@ bool KeysPart::on_request(const Call& call, const wire::Message& request) {
   return Requests::dispatch(request, cases);
 }
 
-bool KeysPart::can_name(JobId job, std::span<const wire::In<wire::KeyRecord>> records) {
+bool KeysPart::refuses_to_name(const Call& call, JobId job, Written records) {
   Set<ObjectId> seen;
-  return std::ranges::all_of(records, [&](const wire::In<wire::KeyRecord>& record) {
+  const bool can_name = std::ranges::all_of(records, [&](const wire::In<wire::KeyRecord>& record) {
     const JobId of = host_.shares().job_of_unfreed(record.ref.id);
     const auto named = by_object().find(record.ref.id);
     return seen.insert(record.ref.id).second &&
            (of == JobId{} || (of == job && (named == by_object().end() ||
                                             named->key == wire::text_of(record.items))));
   });
+  if (!can_name) {
+    host_.refuse(call, ErrorCode::kInvalidArgument,
+                 "a key names an object of its own job, and an object has at most one key");
+  }
+  return !can_name;
+}
+
+bool KeysPart::write(const Call& call, const wire::In<wire::WriteKeys>& request) {
+  using How = wire::WriteKeys::How;
+  const auto records = wire::key_records_in(request.items);
+  if (!records || request.how > How::kLastPage) return false;
+  if (host_.shares().refuses_as_ended(call, request.job)) return true;
+  if (request.how == How::kLastPage) {
+    write_group(call, request);
+  } else if (request.how == How::kPage) {
+    Pages& pages = groups_[request.group];
+    pages.job = request.job;
+    extend(pages.by_number[request.page] = {}, request.items);
+    host_.reply(call, wire::Clashes{0, Outcome::kPageKept});
+  } else if (!refuses_to_name(call, request.job, *records)) {
+    host_.reply(call, wire::Clashes{},
+                write_each(request.job, *records, request.how == How::kGiven));
+  }
+  return true;
+}
+
+void KeysPart::write_group(const Call& call, const wire::In<wire::WriteKeys>& last_page) {
+  const auto earlier = groups_.extract(last_page.group);
+  std::vector<wire::In<wire::KeyRecord>> records;
+  const auto add = [&](Bytes page) {
+    std::ranges::copy(wire::key_records_in(page).value(), std::back_inserter(records));
+  };
+  for (std::uint32_t page = 0; page < last_page.page; ++page) {
+    if (!earlier || !earlier.mapped().by_number.contains(page))
+      return host_.reply(call, wire::Clashes{0, Outcome::kPagesMissing});
+    add(earlier.mapped().by_number.at(page));
+  }
+  add(last_page.items);
+  const JobId job = last_page.job;
+  if (refuses_to_name(call, job, records)) return;
+  // Others may have changed its roots since. It must neither be refused nor fill the gaps.
+  const bool is_repeat = std::ranges::any_of(records, [this](const wire::KeyRecord& record) {
+    const auto named = by_object().find(record.ref.id);
+    return named != by_object().end() && exists(*named);
+  });
+  if (is_repeat) return host_.reply(call, wire::Clashes{0, Outcome::kSomeExisted});
+  if (const auto conflict = conflict_of(job, records))
+    return host_.reply(call, wire::Clashes{0, conflict->outcome}, std::array{conflict->clash});
+  const bool is_all_new = write_each(job, records, false).empty();
+  host_.reply(call, wire::Clashes{0, is_all_new ? Outcome::kAllWritten : Outcome::kSomeExisted});
+}
+
+std::optional<KeysPart::Conflict> KeysPart::conflict_of(JobId job, Written records) const {
+  struct Root {
+    std::uint64_t index;  // Of its first record.
+    bool lacks_any = false;
+  };
+  Map<std::string_view, std::uint64_t> wanted;
+  std::map<std::string_view, Root> roots;
+  for (std::uint64_t index = 0; index < records.size(); ++index) {
+    const wire::In<wire::KeyRecord>& record = records[index];
+    const std::string_view key = wire::text_of(record.items);
+    const Record* found = find({job, key});
+    const Ref& first =
+        found != nullptr ? found->ref : records[wanted.emplace(key, index).first->second].ref;
+    if (first.size != record.ref.size || first.checksum != record.ref.checksum)
+      return Conflict{Outcome::kOtherBytes, {index, first, {}}};
+    wanted.emplace(key, index);
+    if (record.root_size == 0) continue;
+    Root& root = roots.try_emplace(key.substr(0, record.root_size), Root{index}).first->second;
+    root.lacks_any = root.lacks_any || found == nullptr;
+  }
+  for (const auto& [text, root] : roots) {
+    const auto is_in_the_way = [&, lacks_any = root.lacks_any](const Record& record) {
+      return exists(record) && (lacks_any || !wanted.contains(std::string_view(record.key)));
+    };
+    const std::string directory = std::string(text) + '/';
+    const auto end = end_of_prefix({job, directory});
+    const auto under = std::find_if(records_.lower_bound(Name{job, directory}), end, is_in_the_way);
+    const Record* other = under != end ? &*under : find({job, text});
+    if (other != nullptr && is_in_the_way(*other))
+      return Conflict{Outcome::kOtherKeys, {root.index, other->ref, {}}};
+  }
+  return std::nullopt;
 }
 
 // A loser is not freed here. A repeat could not tell it from a winner that has been freed since.
-bool KeysPart::write(const Call& call, const wire::In<wire::WriteKeys>& request) {
-  const auto records = wire::key_records_in(request.items);
-  if (!records) return false;
+// But a caller who gives an object again may well have lost with it before, and must hear of that.
+std::vector<wire::Clash> KeysPart::write_each(JobId job, Written records, bool are_given) {
   SharesPart& shares = host_.shares();
-  if (shares.refuses_as_ended(call, request.job)) return true;
-  if (!can_name(request.job, *records)) {
-    host_.refuse(call, ErrorCode::kInvalidArgument,
-                 "a key names an object of its own job, and an object has at most one key");
-    return true;
-  }
   std::vector<wire::Clash> clashes;
   std::set<Question> concerned;
   std::vector<ObjectId> named;
   std::vector<ObjectId> replaced;
-  for (std::uint64_t index = 0; index < records->size(); ++index) {
-    const wire::In<wire::KeyRecord>& record = (*records)[index];
-    const Name name{request.job, wire::text_of(record.items)};
-    if (shares.job_of_unfreed(record.ref.id) == JobId{}) continue;
+  for (std::uint64_t index = 0; index < records.size(); ++index) {
+    const wire::In<wire::KeyRecord>& record = records[index];
+    const Name name{job, wire::text_of(record.items)};
+    if (shares.job_of_unfreed(record.ref.id) == JobId{}) {
+      if (const Record* first = are_given ? find(name) : nullptr)
+        clashes.push_back({index, first->ref, first->tag});
+      continue;
+    }
     if (const auto first = records_.find(name); first != records_.end()) {
       if (first->object() == record.ref.id) continue;
       if (exists(*first) && first->object() != record.replaces) {
@@ -175,18 +258,17 @@ bool KeysPart::write(const Call& call, const wire::In<wire::WriteKeys>& request)
       changed_rows_.insert(row_of(first->object()));
       records_.erase(first);
     }
-    records_.insert({request.job, record.ref, record.tag, std::string(name.second)});
+    records_.insert({job, record.ref, record.tag, std::string(name.second)});
     named.push_back(record.ref.id);
     changed_rows_.insert(row_of(record.ref.id));
     find_questions_about(name, concerned);
   }
   shares.change(runs_of_objects(named), runs_of_objects(replaced));
   write_rows();
-  host_.reply(call, wire::Clashes{}, clashes);
   for (const Question& question : concerned) {
     if (const auto reply = answer_to(question)) answer(questions_.find(question), *reply);
   }
-  return true;
+  return clashes;
 }
 
 bool KeysPart::free_unnamed(const Call& call, std::span<const wire::ShareRun> runs) {
@@ -325,6 +407,7 @@ void KeysPart::on_closed(const Call& last) {
 }
 
 void KeysPart::on_job_ended(JobId job) {
+  std::erase_if(groups_, [&](const auto& group) { return group.second.job == job; });
   Buffer refusal;
   wire::append(refusal, wire::CatalogRefusal{ErrorCode::kJobEnded},
                std::string_view("the job has ended"));
@@ -337,6 +420,11 @@ void KeysPart::on_freed(OwnerId share, const NumberSet::Run& run) {
   const auto first = by_object().lower_bound(bounds.first);
   if (!unindexed_.empty() || (first != by_object().end() && first->object() < bounds.second))
     unswept_.push_back(bounds);
+  for (auto next = groups_.lower_bound(bounds.first);
+       next != groups_.end() && next->first < bounds.second;) {
+    const bool is_freed = host_.shares().job_of_unfreed(next->first) == JobId{};
+    next = is_freed ? groups_.erase(next) : std::next(next);
+  }
 }
 
 void KeysPart::flush() {

@@ -37,6 +37,7 @@ class KeysPart final : public Part {
   void on_freed(OwnerId share, const NumberSet::Run& run);
   void on_job_ended(JobId job);
   std::size_t record_count() const { return records_.size(); }
+  std::size_t group_count() const { return groups_.size(); }
   std::size_t waiting_count() const { return waiting_.size(); }
 
  private:
@@ -67,6 +68,17 @@ class KeysPart final : public Part {
   };
   using Questions = std::map<Question, std::set<CallId>>;
 
+  using Written = std::span<const wire::In<wire::KeyRecord>>;
+  struct Conflict {
+    wire::Clashes::Outcome outcome;
+    wire::Clash clash;
+  };
+  // The pages of a group whose last has yet to come.
+  struct Pages {
+    JobId job;
+    std::map<std::uint32_t, Buffer> by_number;
+  };
+
   void index_some();
   auto& by_object() { return records_.get<1>(); }
   bool exists(const Record& record) const;
@@ -74,7 +86,10 @@ class KeysPart final : public Part {
   Records::iterator end_of_prefix(const Name& prefix) const;
 
   bool write(const Call& call, const wire::In<wire::WriteKeys>& request);
-  bool can_name(JobId job, std::span<const wire::In<wire::KeyRecord>> records);
+  bool refuses_to_name(const Call& call, JobId job, Written records);
+  void write_group(const Call& call, const wire::In<wire::WriteKeys>& last_page);
+  std::optional<Conflict> conflict_of(JobId job, Written records) const;
+  std::vector<wire::Clash> write_each(JobId job, Written records, bool are_given);
   bool free_unnamed(const Call& call, std::span<const wire::ShareRun> runs);
   void write_rows();
   void write_row(const ObjectId& row);
@@ -95,6 +110,7 @@ class KeysPart final : public Part {
   std::set<ObjectId> changed_rows_;
   // These are not stored.
   std::deque<std::pair<ObjectId, ObjectId>> unswept_;  // From and up to.
+  std::map<ObjectId, Pages> groups_;
   Questions questions_;
   std::map<CallId, Questions::iterator> waiting_;
 };

@@ -29,6 +29,16 @@ Client::State::State(std::shared_ptr<Session> first, const std::string& socket_p
       node_names_{session_->node()},
       node_(&*node_names_.begin()) {}
 
+Client::State::State(std::shared_ptr<Session> borrowed)
+    : is_borrowed_(true),
+      reconnects_(false),
+      session_(std::move(borrowed)),
+      node_(&session_->node()) {}
+
+Client Client::State::pin(std::shared_ptr<Session> session) {
+  return Client(std::make_unique<State>(std::move(session)));
+}
+
 // In a forked child a thread of the parent may hold the lock, and nothing replaces the session.
 std::shared_ptr<Session> Client::State::latest() const {
   if (os::this_process() != process_) return session_;
@@ -68,7 +78,7 @@ std::shared_ptr<Session> Client::State::reconnect(const std::shared_ptr<Session>
 
 void Client::State::close() {
   reconnects_ = false;
-  latest()->close();
+  if (!is_borrowed_) latest()->close();
 }
 
 }  // namespace plasmid

@@ -17,6 +17,12 @@ namespace plasmid {
 // once, so no request is ever repeated on a later one.
 struct Client::State {
   State(std::shared_ptr<Session> first, const std::string& socket_path, bool reconnects);
+  explicit State(std::shared_ptr<Session> borrowed);
+
+  // For a call of several steps: a Client that uses only this session, and never closes it. If the
+  // node restarts, the later steps fail, rather than build on what the earlier ones have lost.
+  static Client pin(std::shared_ptr<Session> session);
+  static Client pin(Client& client, const Wait& wait) { return pin(client.state_->session(wait)); }
 
   // While the node is away this is the session that has ended, whose calls fail and say why.
   std::shared_ptr<Session> session(const Wait& wait = {});
@@ -34,6 +40,7 @@ struct Client::State {
 
   const pid_t process_ = os::this_process();
   const std::string socket_path_;
+  const bool is_borrowed_ = false;
   std::atomic<bool> reconnects_;
   std::atomic<Time> look_at_{};  // For the node's end.
   mutable std::mutex mutex_;     // Never held while anything is waited for.

@@ -1,15 +1,12 @@
-// The calls that write, look up and list keys.
+// The calls that check, look up and list keys.
 #include "client/keys.h"
 
 #include <fmt/format.h>
 
 #include <algorithm>
 #include <bit>
-#include <deque>
 
 #include "client/client_state.h"
-#include "client/get/getter.h"
-#include "client/put/new_objects.h"
 
 namespace plasmid {
 namespace {
@@ -44,149 +41,6 @@ Result<> check_key(std::string_view key) {
   if (key.empty()) return fail(ErrorCode::kInvalidArgument, "a key cannot be empty");
   if (key.find('\0') == std::string_view::npos && is_utf8(key)) return {};
   return fail(ErrorCode::kInvalidArgument, "a key must be UTF-8 text with no NUL");
-}
-
-bool has_same_bytes(const Ref& one, const Ref& other) {
-  return one.size == other.size && one.checksum == other.checksum;
-}
-
-// Writes one call's keys, in as few requests as the catalog takes.
-class KeyWriter {
- public:
-  // With `mends`, an object that loses to one of the same bytes makes up that one's copies.
-  KeyWriter(std::shared_ptr<Session> session, JobId job, std::span<const KeyWrite> writes,
-            bool mends, Deadline& deadline)
-      : session_(std::move(session)),
-        job_(job),
-        writes_(writes),
-        mends_(mends),
-        deadline_(deadline) {}
-
-  // What each key names. The keys themselves are left empty.
-  std::vector<Result<Keyed>> run();
-
- private:
-  struct Part {
-    Part(Session& session, std::size_t from) : unsent(session), first(from), end(from) {}
-
-    Unclaimed unsent;
-    std::size_t first;
-    std::size_t end;
-    std::size_t bytes = 0;
-  };
-
-  Result<> write(Part& part);
-  void settle(std::span<const std::size_t> losers);
-  void mend(std::span<const std::size_t> twins);
-  void free(std::span<const std::size_t> losers);
-
-  std::shared_ptr<Session> session_;
-  JobId job_;
-  std::span<const KeyWrite> writes_;
-  bool mends_;
-  Deadline& deadline_;
-  std::vector<Result<Keyed>> results_;
-};
-
-std::vector<Result<Keyed>> KeyWriter::run() {
-  std::deque<Part> parts;
-  for (const KeyWrite& each : writes_) {
-    const std::size_t bytes = wire::Prefix{.length = static_cast<std::uint32_t>(
-                                               sizeof(wire::KeyRecord) + each.key.size())}
-                                  .message_size();
-    if (parts.empty() || parts.back().bytes + bytes > wire::kMostKeyBytes)
-      parts.emplace_back(*session_, results_.size());
-    parts.back().unsent.add(std::span(&each.ref, 1));
-    parts.back().bytes += bytes;
-    ++parts.back().end;
-    results_.emplace_back(Keyed{{}, each.ref, each.tag});
-  }
-  for (Part& part : parts) {
-    const Result<> written = write(part);
-    if (written) continue;
-    std::ranges::fill(std::span(results_).subspan(part.first), fail(written.error()));
-    break;
-  }
-  return std::move(results_);
-}
-
-// The node frees whatever no key names once the request is cancelled, or this worker has gone.
-Result<> KeyWriter::write(Part& part) {
-  if (const auto ended = deadline_.check()) return fail(gave_up(*ended, session_->node()));
-  Buffer records;
-  for (const KeyWrite& each : writes_.subspan(part.first, part.end - part.first))
-    wire::append(records, wire::KeyRecord{each.ref, each.tag, each.replaces}, each.key);
-  Result<Ref> is_open;
-  part.unsent.claim(std::span(&is_open, 1));
-  if (!is_open) return fail(is_open.error());
-  Call call(*session_);
-  call.send(wire::WriteKeys{0, job_}, records);
-  const auto clashes = call.wait_for<wire::Clashes>(deadline_, std::nullopt);
-  if (clashes && clashes->empty()) return {};
-  std::vector<std::size_t> losers;
-  for (const wire::Clash& clash : clashes.value_or(std::span<const wire::Clash>())) {
-    losers.push_back(std::min(part.first + clash.index, part.end - 1));
-    results_[losers.back()] = Keyed{{}, clash.ref, clash.tag};
-  }
-  settle(losers);
-  call.cancel();
-  return clashes.map([](auto /*clashes*/) {});
-}
-
-// The twins of one batch must fit in the store together.
-void KeyWriter::settle(std::span<const std::size_t> losers) {
-  constexpr std::size_t kMostTwins = 2048;
-  std::vector<std::size_t> others;
-  std::vector<std::size_t> twins;
-  std::uint64_t bytes = 0;
-  for (const std::size_t index : losers) {
-    const Ref& ref = writes_[index].ref;
-    if (!mends_ || !has_same_bytes(ref, results_[index]->ref)) {
-      others.push_back(index);
-      continue;
-    }
-    if (twins.size() == kMostTwins || bytes + ref.size > session_->capacity() / 8) {
-      mend(std::exchange(twins, {}));
-      bytes = 0;
-    }
-    twins.push_back(index);
-    bytes += ref.size;
-  }
-  mend(twins);
-  free(others);
-}
-
-// The twins are freed first, so that their holders have room. A key whose object has been freed
-// meanwhile still named it during this call.
-void KeyWriter::mend(std::span<const std::size_t> twins) {
-  if (twins.empty()) return;
-  std::vector<Ref> refs;
-  for (const std::size_t index : twins) refs.push_back(writes_[index].ref);
-  Getter getter(session_, refs, true, Getter::Purpose::kAdopt);
-  const std::vector<Pinned> views = getter.take(getter.wait(deadline_));
-  free(twins);
-  std::vector<wire::Mending> items;
-  std::vector<std::size_t> places;
-  for (std::size_t i = 0; i < twins.size(); ++i) {
-    if (!views[i]) results_[twins[i]] = fail(views[i].error());
-    if (!views[i]) continue;
-    items.push_back({(*views[i])->offset, results_[twins[i]]->ref, refs[i]});
-    places.push_back(twins[i]);
-  }
-  const std::vector<Result<>> mended = mend_objects(*session_, job_, items, deadline_);
-  for (std::size_t i = 0; i < items.size(); ++i) {
-    if (!mended[i] && mended[i].error().code != ErrorCode::kObjectFreed)
-      results_[places[i]] = fail(mended[i].error());
-  }
-}
-
-void KeyWriter::free(std::span<const std::size_t> losers) {
-  if (losers.empty()) return;
-  std::vector<ObjectId> objects;
-  for (const std::size_t index : losers) objects.push_back(writes_[index].ref.id);
-  Call call(*session_);
-  call.start_free(session_->batches_of(objects));
-  std::ignore = call.wait(deadline_);
 }
 
 struct KeysFound {
@@ -267,42 +121,21 @@ Result<> check_keys(const PutOptions& options, std::size_t objects) {
   return {};
 }
 
-void attach_keys(const std::shared_ptr<Session>& session, const PutOptions& options,
-                 std::span<Result<Ref>> made, Deadline& deadline) {
-  const std::span<const std::string> keys = keys_in(options);
-  if (keys.empty() || !options.job) return;
-  std::vector<KeyWrite> writes;
-  for (std::size_t i = 0; i < made.size(); ++i) {
-    if (made[i]) writes.push_back({keys[i], *made[i]});
-  }
-  std::vector<Result<Keyed>> named =
-      KeyWriter(session, options.job->id, writes, true, deadline).run();
-  for (std::size_t i = 0, next = 0; i < made.size(); ++i) {
-    if (!made[i]) continue;
-    made[i] = std::move(named[next++]).and_then([&](const Keyed& first) -> Result<Ref> {
-      if (has_same_bytes(first.ref, *made[i])) return first.ref;
-      return fail(key_exists(keys[i], first.ref));
-    });
-  }
-}
-
 Result<std::vector<Keyed>> Client::write_keys(const Job& job, std::span<const KeyWrite> writes,
                                               const Wait& wait) {
   const auto session = state_->session(wait);
+  Set<ObjectId> objects;
   for (const KeyWrite& write : writes) {
     if (const Result<> valid = check_key(write.key); !valid) return fail(valid.error());
     if (!write.ref.is_of_job() || write.ref.owner_node != session->address()) {
       return fail(ErrorCode::kInvalidArgument,
                   "write_keys takes objects that were put into the job from this node");
     }
+    if (!objects.insert(write.ref.id).second)
+      return fail(ErrorCode::kInvalidArgument, "an object has at most one key");
   }
   Deadline deadline(wait);
-  std::vector<Keyed> named;
-  for (Result<Keyed>& each : KeyWriter(session, job.id, writes, false, deadline).run()) {
-    if (!each) return fail(each.error());
-    named.push_back({writes[named.size()].key, each->ref, each->tag});
-  }
-  return named;
+  return name_given_objects(session, job.id, writes, deadline);
 }
 
 Result<std::optional<Keyed>> Client::find_key(const Job& job, std::string_view key,

@@ -22,8 +22,19 @@ Result<> check_keys(const PutOptions& options, std::size_t objects);
 void attach_keys(const std::shared_ptr<Session>& session, const PutOptions& options,
                  std::span<Result<Ref>> made, Deadline& deadline);
 
+// The same for keys that appear together or not at all. See Client::put_files for `roots`.
+// REQUIRES: this call has made the objects, and the keys are valid.
+std::vector<Result<Ref>> write_keys_together(const std::shared_ptr<Session>& session, JobId job,
+                                             std::span<const KeyWrite> writes,
+                                             std::span<const std::string> roots,
+                                             Deadline& deadline);
+
+// For Client::write_keys.
+Result<std::vector<Keyed>> name_given_objects(const std::shared_ptr<Session>& session, JobId job,
+                                              std::span<const KeyWrite> writes, Deadline& deadline);
+
 // A whole put or scatter.
-std::vector<Result<Ref>> save_with_keys(Client& client, const std::shared_ptr<Session>& session,
+std::vector<Result<Ref>> save_with_keys(const std::shared_ptr<Session>& session,
                                         const Sources& sources, std::span<const Address> homes,
                                         const PutOptions& options);
 

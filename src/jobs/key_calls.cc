@@ -39,6 +39,7 @@ WriteKeysCall::WriteKeysCall(Worker& worker, wire::Tag tag, const wire::In<wire:
                              std::span<const wire::In<wire::KeyRecord>> records)
     : Request(worker, tag) {
   wire::append(encoded_, write);
+  if (write.how == wire::WriteKeys::How::kGiven) return;
   for (const wire::KeyRecord& record : records) unnamed_.push_back(record.ref.id);
 }
 
@@ -62,12 +63,16 @@ void WriteKeysCall::start() {
 void WriteKeysCall::on_reply(const catalog::Reply& answer) {
   const auto clashes = answer.as<wire::Clashes>();
   if (!clashes) return reject(answer.error);
-  const std::vector<ObjectId> all = std::exchange(unnamed_, {});
-  for (const wire::Clash& clash : clashes->items) {
-    if (clash.index < all.size()) unnamed_.push_back(all[clash.index]);
+  using Outcome = wire::Clashes::Outcome;
+  const bool may_have_lost = clashes->outcome >= Outcome::kSomeExisted;
+  if (!may_have_lost) {
+    const std::vector<ObjectId> all = std::exchange(unnamed_, {});
+    for (const wire::Clash& clash : clashes->items) {
+      if (clash.index < all.size()) unnamed_.push_back(all[clash.index]);
+    }
   }
-  wire::append(outbox(), wire::Clashes{tag_}, clashes->items);
-  if (clashes->items.empty()) mark_answered();
+  wire::append(outbox(), wire::Clashes{tag_, clashes->outcome}, clashes->items);
+  if (unnamed_.empty()) mark_answered();
 }
 
 Request::Pending WriteKeysCall::pending() const {

@@ -115,7 +115,9 @@ class Scene {
     for (std::size_t left = 1 + input_.below(3); left > 0; --left)
       wire::append(records, forge_.make<wire::KeyRecord>(), any_key());
     request_.clear();
-    wire::append(request_, wire::WriteKeys{0, any_job()}, records);
+    auto write = forge_.make<wire::WriteKeys>();
+    write.job = any_job();
+    wire::append(request_, write, records);
     repeat();
   }
 

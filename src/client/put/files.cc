@@ -14,19 +14,20 @@ constexpr std::uint64_t kMostBytesOfSmallFiles = 16 * kMiB;  // At a time.
 
 class FileToPut {
  public:
-  static Result<FileToPut> at(const std::string& path) {
+  static Result<FileToPut> at(const std::string& path, bool may_be_directory) {
     FileToPut file;
     file.path_ = path;
     file.fd_ = os::Fd(open(path.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK));
     if (!file.fd_ || fstat(file.fd_.get(), &file.status_) != 0)
       return os::last_error("read " + path);
-    if (S_ISREG(file.status_.st_mode)) return file;
+    if (S_ISREG(file.status_.st_mode) || (may_be_directory && file.is_directory())) return file;
     return fail(ErrorCode::kInvalidArgument, path + " is not a regular file");
   }
 
-  std::uint64_t size() const { return status_.st_size; }
+  std::uint64_t size() const { return is_directory() ? 0 : status_.st_size; }
 
   Result<> read_into(MutableBytes room, Deadline& deadline) const {
+    if (is_directory()) return {};
     ssize_t count = 1;
     while (!room.empty() && count != 0) {
       if (const auto ended = deadline.check()) return fail(gave_up(*ended, path_));
@@ -45,6 +46,8 @@ class FileToPut {
   }
 
  private:
+  bool is_directory() const { return S_ISDIR(status_.st_mode); }
+
   std::string path_;
   os::Fd fd_;
   struct stat status_{};
@@ -53,11 +56,11 @@ class FileToPut {
 // Whatever it has made is freed, unless it is claimed.
 class FilePutter {
  public:
-  FilePutter(Client& client, Session& session, const PutOptions& options, Deadline& deadline)
-      : client_(client),
-        unnamed_{options.wait, options.copies, options.detached, options.job},
+  FilePutter(const std::shared_ptr<Session>& session, const PutOptions& options, Deadline& deadline)
+      : client_(Client::State::pin(session)),
+        options_(options),
         deadline_(deadline),
-        unclaimed_(session) {}
+        unclaimed_(*session) {}
 
   Result<> add(const FileToPut& file) {
     if (Layout(file.size()).is_small()) {
@@ -67,60 +70,71 @@ class FilePutter {
       });
     }
     Result<Draft> draft =
-        put_the_small().and_then([&] { return client_.create(file.size(), unnamed_); });
+        put_the_small().and_then([&] { return client_.create(file.size(), unnamed()); });
     if (!draft) return fail(draft.error());
     return file.read_into(draft->buffer(), deadline_).and_then([&] {
-      return keep(std::array{draft->seal(unnamed_.wait)});
+      return keep(std::array{draft->seal(deadline_.left())});
     });
   }
 
-  Result<std::vector<Result<Ref>>> claim() {
-    return put_the_small().map([&] {
-      unclaimed_.claim(made_);
-      return std::move(made_);
+  Result<std::vector<Ref>> claim() {
+    Result<Ref> is_open;
+    return put_the_small().and_then([&] {
+      unclaimed_.claim(std::span(&is_open, 1));
+      return is_open.map([&](const Ref& /*none*/) { return std::move(made_); });
     });
   }
 
  private:
+  PutOptions unnamed() const {
+    return {deadline_.left(), options_.copies, options_.detached, options_.job};
+  }
+
   Result<> put_the_small() {
     const std::vector<Buffer> buffers = std::exchange(waiting_, {});
     waiting_bytes_ = 0;
-    return keep(client_.put_many(std::vector<Bytes>(buffers.begin(), buffers.end()), unnamed_));
+    return keep(client_.put_many(std::vector<Bytes>(buffers.begin(), buffers.end()), unnamed()));
   }
 
   Result<> keep(std::span<const Result<Ref>> results) {
     Result<> outcome;
     for (const Result<Ref>& each : results) {
-      if (each) unclaimed_.add(std::span(&*made_.emplace_back(each), 1));
+      if (each) unclaimed_.add(std::span(&made_.emplace_back(*each), 1));
       if (!each && outcome) outcome = fail(each.error());
     }
     return outcome;
   }
 
-  Client& client_;
-  PutOptions unnamed_;
+  Client client_;
+  const PutOptions& options_;
   Deadline& deadline_;
   Unclaimed unclaimed_;
   std::vector<Buffer> waiting_;
   std::uint64_t waiting_bytes_ = 0;
-  std::vector<Result<Ref>> made_;
+  std::vector<Ref> made_;
 };
 
 }  // namespace
 
 std::vector<Result<Ref>> Client::put_files(std::span<const std::string> paths,
-                                           const PutOptions& options) {
+                                           const PutOptions& options,
+                                           std::span<const std::string> roots) {
   const auto session = state_->session(options.wait);
   Deadline deadline(options.wait);
-  FilePutter putter(*this, *session, options, deadline);
+  FilePutter putter(session, options, deadline);
+  const std::span<const std::string> keys = keys_in(options);
   Result<> done = options.job ? check_keys(options, paths.size())
                               : fail(ErrorCode::kInvalidArgument, "put_files needs a job");
-  for (std::size_t i = 0; done && i < paths.size(); ++i)
-    done = FileToPut::at(paths[i]).and_then([&](const auto& file) { return putter.add(file); });
+  for (std::size_t i = 0; done && i < paths.size(); ++i) {
+    done = FileToPut::at(paths[i], !keys.empty() && keys[i].ends_with('/'))
+               .and_then([&](const auto& file) { return putter.add(file); });
+  }
   auto made = done.and_then([&] { return putter.claim(); });
   if (!made) return {paths.size(), Result<Ref>(fail(made.error()))};
-  attach_keys(session, options, *made, deadline);
-  return std::move(*made);
+  if (keys.empty()) return {made->begin(), made->end()};
+  std::vector<KeyWrite> writes;
+  for (std::size_t i = 0; i < made->size(); ++i) writes.push_back({keys[i], (*made)[i]});
+  return write_keys_together(session, options.job->id, writes, roots, deadline);
 }
 
 }  // namespace plasmid

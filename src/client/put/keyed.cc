@@ -14,9 +14,9 @@ namespace {
 
 class KeyedPut {
  public:
-  KeyedPut(Client& client, std::shared_ptr<Session> session, const Sources& sources,
-           std::span<const Address> homes, const PutOptions& options)
-      : client_(client),
+  KeyedPut(std::shared_ptr<Session> session, const Sources& sources, std::span<const Address> homes,
+           const PutOptions& options)
+      : client_(Client::State::pin(session)),
         session_(std::move(session)),
         sources_(sources),
         homes_(homes),
@@ -42,7 +42,7 @@ class KeyedPut {
     is_settled_[index] = true;
   }
 
-  Client& client_;
+  Client client_;
   std::shared_ptr<Session> session_;
   const Sources& sources_;
   std::span<const Address> homes_;
@@ -177,13 +177,13 @@ void KeyedPut::mend(std::span<const Repeat> repeats) {
 
 }  // namespace
 
-std::vector<Result<Ref>> save_with_keys(Client& client, const std::shared_ptr<Session>& session,
+std::vector<Result<Ref>> save_with_keys(const std::shared_ptr<Session>& session,
                                         const Sources& sources, std::span<const Address> homes,
                                         const PutOptions& options) {
   const Result<> valid =
       check_options(*session, options).and_then([&] { return check_keys(options, homes.size()); });
   if (!valid) return {homes.size(), Result<Ref>(fail(valid.error()))};
-  return KeyedPut(client, session, sources, homes, options).run();
+  return KeyedPut(session, sources, homes, options).run();
 }
 
 }  // namespace plasmid

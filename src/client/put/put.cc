@@ -387,10 +387,9 @@ class BatchWriter {
   bool must_start_again_ = false;
 };
 
-std::vector<Result<Ref>> save_objects(Client& client, const std::shared_ptr<Session>& session,
-                                      Sources sources, std::span<const Address> homes,
-                                      const PutOptions& options) {
-  if (!keys_in(options).empty()) return save_with_keys(client, session, sources, homes, options);
+std::vector<Result<Ref>> save_objects(const std::shared_ptr<Session>& session, Sources sources,
+                                      std::span<const Address> homes, const PutOptions& options) {
+  if (!keys_in(options).empty()) return save_with_keys(session, sources, homes, options);
   return BatchWriter(*session, sources, homes, options).run();
 }
 
@@ -409,15 +408,14 @@ std::vector<Result<Ref>> Client::scatter(std::span<const Bytes> buffers,
   if (const auto fits = check_one_node_each(buffers.size(), nodes.size()); !fits) {
     return {buffers.size(), Result<Ref>(fail(fits.error()))};
   }
-  return save_objects(*this, state_->session(options.wait), Sources::each_of(buffers), nodes,
-                      options);
+  return save_objects(state_->session(options.wait), Sources::each_of(buffers), nodes, options);
 }
 
 std::vector<Result<Ref>> Client::put_many(std::span<const Bytes> buffers,
                                           const PutOptions& options) {
   const auto session = state_->session(options.wait);
   const std::vector homes(buffers.size(), session->address());
-  return save_objects(*this, session, Sources::each_of(buffers), homes, options);
+  return save_objects(session, Sources::each_of(buffers), homes, options);
 }
 
 Result<Ref> Client::put_joined(std::span<const Bytes> parts, const PutOptions& options) {
@@ -428,7 +426,7 @@ std::vector<Result<Ref>> Client::put_many_joined(std::span<const std::span<const
                                                  const PutOptions& options) {
   const auto session = state_->session(options.wait);
   const std::vector homes(objects.size(), session->address());
-  return save_objects(*this, session, Sources::each_joined(objects), homes, options);
+  return save_objects(session, Sources::each_joined(objects), homes, options);
 }
 
 std::vector<Result<Ref>> Client::scatter_joined(std::span<const std::span<const Bytes>> objects,
@@ -437,8 +435,7 @@ std::vector<Result<Ref>> Client::scatter_joined(std::span<const std::span<const 
   if (const auto fits = check_one_node_each(objects.size(), nodes.size()); !fits) {
     return {objects.size(), Result<Ref>(fail(fits.error()))};
   }
-  return save_objects(*this, state_->session(options.wait), Sources::each_joined(objects), nodes,
-                      options);
+  return save_objects(state_->session(options.wait), Sources::each_joined(objects), nodes, options);
 }
 
 struct PendingPut::State {

@@ -7,6 +7,8 @@ namespace plasmid::catalog {
 namespace {
 
 using What = wire::AskKeys::What;
+using How = wire::WriteKeys::How;
+using Outcome = wire::Clashes::Outcome;
 using Names = std::vector<std::string>;
 
 constexpr JobId kKeyedJob{7};
@@ -64,6 +66,20 @@ class CatalogKeys : public testing::Test {
   std::vector<wire::Clash> write(const Names& keys, std::uint64_t first,
                                  const ObjectId& replaces = {}) {
     return take<wire::Clashes>(replies_.at(send_keys(keys, first, replaces))).at(0).items;
+  }
+  // The objects are numbered from `first`, and a key's bytes are its last character.
+  Outcome send_page(const Names& keys, std::uint64_t first, How how = How::kLastPage,
+                    std::uint32_t page = 0, std::uint64_t group = 0) {
+    Buffer records;
+    for (const std::string& key : keys) {
+      Ref ref = keyed_ref(first++);
+      ref.size = ref.checksum = static_cast<std::uint8_t>(key.back());
+      const std::string text = key.substr(0, key.find('='));
+      wire::append(records, wire::KeyRecord{ref, {}, {}, std::min(text.find('/'), text.size())},
+                   text);
+    }
+    const wire::WriteKeys write{0, kKeyedJob, how, page, keyed_ref(group).id};
+    return take<wire::Clashes>(replies_.at(ask(encoded(write, records)))).at(0).outcome;
   }
   void write_many(std::uint64_t count) {
     Names keys;
@@ -127,6 +143,54 @@ TEST_F(CatalogKeys, ARepeatHasNoEffectEvenOnceItsObjectIsFreed) {
   restart();
   EXPECT_TRUE(write({"k"}, 1).empty());
   EXPECT_EQ(list(), Names());
+}
+
+TEST_F(CatalogKeys, OfAGroupAreWrittenOnlyIfEachRootHasNothingOrExactlyThem) {
+  EXPECT_EQ(send_page({"d/1", "d/2", "d.x", "d0", "f"}, 10), Outcome::kAllWritten);
+  const Names first = list();
+  EXPECT_EQ(send_page({"new", "d/1", "d/2=other"}, 20), Outcome::kOtherBytes);
+  EXPECT_EQ(send_page({"new=1", "new=2"}, 30), Outcome::kOtherBytes);
+  std::uint64_t number = 40;
+  for (Names keys : {Names{"d/1"}, {"d/1", "d/2", "d/3"}, {"d/3"}, {"d"}, {"d/"}, {"f/1"}}) {
+    keys.emplace_back("new");
+    EXPECT_EQ(send_page(keys, number += 10), Outcome::kOtherKeys) << keys.front();
+  }
+  EXPECT_EQ(list(), first);
+  EXPECT_EQ(send_page({"new", "d/2", "d/1"}, 200), Outcome::kSomeExisted);
+  EXPECT_EQ(find("d/1").ref.id.number, 10);
+  EXPECT_EQ(find("new").ref.id.number, 200);
+  free(10, 12);
+  EXPECT_EQ(send_page({"d/3"}, 210), Outcome::kAllWritten);
+}
+
+TEST_F(CatalogKeys, OfAGroupAppearWithItsLastPageAndARestartLosesTheOthers) {
+  EXPECT_EQ(send_page({"d/1"}, 0, How::kPage), Outcome::kPageKept);
+  EXPECT_EQ(list(), Names());
+  restart();
+  EXPECT_EQ(send_page({"d/2"}, 1, How::kPage, 1), Outcome::kPageKept);
+  EXPECT_EQ(send_page({"d/3"}, 2, How::kLastPage, 2), Outcome::kPagesMissing);
+  EXPECT_EQ(list(), Names());
+  for (std::uint32_t page : {0, 1, 1})
+    send_page({"d/" + std::to_string(page + 1)}, page, How::kPage, page);
+  EXPECT_EQ(send_page({"d/3"}, 2, How::kLastPage, 2), Outcome::kAllWritten);
+  EXPECT_EQ(list(), (Names{"d/1", "d/2", "d/3"}));
+  EXPECT_EQ(part().group_count(), 0);
+}
+
+TEST_F(CatalogKeys, OfARepeatedGroupAreNeitherRefusedNorWrittenAgain) {
+  send_page({"d/1", "d/2"}, 0);
+  free(0, 1);
+  write({"d/3"}, 5);
+  EXPECT_EQ(send_page({"d/1", "d/2"}, 0), Outcome::kSomeExisted);
+  EXPECT_EQ(list(), (Names{"d/2", "d/3"}));
+}
+
+TEST_F(CatalogKeys, OfAnUnfinishedGroupAreForgottenWithItsFirstObject) {
+  send_page({"d/1", "d/2"}, 0, How::kPage);
+  free(1, 2);
+  EXPECT_EQ(part().group_count(), 1);
+  free(0, 1);
+  EXPECT_EQ(part().group_count(), 0);
 }
 
 TEST_F(CatalogKeys, OnlyOneOfTwoReplacementsWinsAndItFreesTheFirstObject) {
