@@ -8,6 +8,7 @@ src/node/memory/oom_guard.cc knows this module's name, and spares its processes.
 """
 
 import argparse
+import collections
 import contextlib
 import fcntl
 import ipaddress
@@ -34,8 +35,10 @@ from plasmid.processes import STOP_SECONDS
 
 _NAMED = re.compile(r"plasmid-slurm name=(\S+)")
 _READY = re.compile(r"level=info event=ready ")
+_JOINED = re.compile(r"level=info event=joined ")
+_JOIN_SECONDS = 30  # A node that finds no catalog becomes ready all the same.
 _FAILED = re.compile(r"srun: error: .*: tasks? [-,\d]+: ")
-_ROUTINE = re.compile(r"event=joined |srun: cluster configuration lacks support for cpu binding")
+_ROUTINE = re.compile(r"srun: cluster configuration lacks support for cpu binding")
 _SIOCGIFADDR = 0x8915
 _FOR_PROCESS = 96 * MIB  # With the Python that starts it, and slurmstepd.
 _LEAST_LIMIT = 128 * MIB
@@ -178,6 +181,7 @@ def _nodes(options: list[str], interface: str, limit: int) -> Iterator[None]:
         cluster = {"secret": secret, "catalog": catalog}
         print(json.dumps(cluster), file=srun.stdin, flush=True)
         log.wait_for(_READY, count)
+        log.wait_for(_JOINED, count, _JOIN_SECONDS, f"reached the catalog at {catalog}")
         print(f"plasmid slurm: {count} of {count} nodes are ready", file=sys.stderr, flush=True)
         yield
     finally:
@@ -231,11 +235,12 @@ class _Log(threading.Thread):
         self.is_stopping = False  # The nodes then miss each other.
         self._output = output
         self._events: queue.SimpleQueue[re.Match[str] | None] = queue.SimpleQueue()
+        self._seen: dict[re.Pattern[str], list[re.Match[str]]] = collections.defaultdict(list)
         self.start()
 
     def run(self) -> None:
         for line in self._output:
-            if found := _NAMED.search(line) or _READY.search(line):
+            if found := _NAMED.search(line) or _READY.search(line) or _JOINED.search(line):
                 self._events.put(found)
             elif not (_ROUTINE.search(line) or (self.is_stopping and line.startswith("time="))):
                 with contextlib.suppress(OSError):
@@ -244,13 +249,19 @@ class _Log(threading.Thread):
                     self._events.put(None)
         self._events.put(None)
 
-    def wait_for(self, event: re.Pattern[str], count: int) -> list[re.Match[str]]:
-        seen: list[re.Match[str]] = []
+    def wait_for(
+        self,
+        event: re.Pattern[str],
+        count: int,
+        seconds: float = launch.START_SECONDS,
+        what: str = "started",
+    ) -> list[re.Match[str]]:
+        seen = self._seen[event]
         with contextlib.suppress(queue.Empty):
-            while len(seen) < count and (found := self._events.get(timeout=launch.START_SECONDS)):
-                seen += [found] if found.re is event else []
+            while len(seen) < count and (found := self._events.get(timeout=seconds)):
+                self._seen[found.re].append(found)
         if len(seen) < count:
-            raise ClusterError("not every node started, so the command was not run")
+            raise ClusterError(f"not every node {what}, so the command was not run")
         return seen
 
 
@@ -289,11 +300,13 @@ def _own_address(interface: str) -> str:
                 return socket.inet_ntoa(fcntl.ioctl(probe, _SIOCGIFADDR, request)[20:24])
             except OSError as error:
                 raise ClusterError(f"--interface {interface}: {error.strerror}") from None
-        if os.environ["SLURM_STEP_NUM_NODES"] == "1":
+        launcher = os.environ["SLURM_LAUNCH_NODE_IPADDR"]  # Under salloc, a login node.
+        is_beside_catalog = _address_towards([launcher]) in (None, launcher)
+        if os.environ["SLURM_STEP_NUM_NODES"] == "1" and is_beside_catalog:
             return machine.HOST
         # Debian resolves a machine's own name to loopback, so ask for the route to another.
         hosts = subprocess.check_output(["scontrol", "show", "hostnames"], text=True).split()
-        if address := _address_towards([os.environ["SLURM_LAUNCH_NODE_IPADDR"], *hosts]):
+        if address := _address_towards([launcher, *hosts]):
             return address
     raise ClusterError("cannot tell which address the job's other machines reach: give --interface")
 

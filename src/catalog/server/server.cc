@@ -71,8 +71,9 @@ class Server final : private Reloader::Host, private os::Poller::Handler {
 
  private:
   void on_ready(bool /*readable*/, bool /*writable*/) override {
-    const os::Signal signal = os::take_signal(stops_.get());
-    if (!is_slurm_task_ || !signal.is_from_parent) is_stopping_ = true;
+    std::ignore = os::take_signal(stops_.get());
+    // Slurm warns every process of a job, whose tasks then need the catalog to save their results.
+    if (!is_slurm_task_) is_stopping_ = true;
   }
   void on_secrets(std::vector<wire::Key> keys) override {
     name_probes_.set_keys(keys);

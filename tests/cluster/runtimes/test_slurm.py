@@ -37,19 +37,21 @@ print(f"read {ranks} on {store.node} of {len(store.nodes())}")
 meet("read")
 """
 
-# It reads its result after Slurm's signal, once the test says so.
+# It reads and saves its result after Slurm's signal, once the test says so.
 WARNED = """
 import signal, time, plasmid
 from pathlib import Path
 
 signal.pthread_sigmask(signal.SIG_BLOCK, warnings := [signal.SIGTERM, signal.SIGINT])
 store = plasmid.connect()
-result = store.put(b"GATTACA", job=store.job("results"))
+result = store.put(b"GATTACA", job=(job := store.job("results")))
 Path("working").touch()
 signal.sigwait(warnings)
 Path("warned").touch()
 while not Path("save").exists():
     time.sleep(0.02)
+store.put(b"ACGT", job=job, key="last")
+store.save(job, "backup")
 Path("saved").write_text(f"{bytes(store.get(result)).decode()} on {len(store.nodes())}")
 """
 
@@ -181,8 +183,21 @@ def test_nodes_outlast_slurms_signal_until_the_command_has_ended(home, how):
         (home / "save").touch()
         wait_until(lambda: not run(*as_user, "squeue", "-h").stdout, "the job has ended")
         assert (home / "saved").read_text() == "GATTACA on 2"
+        assert (home / "backup/plasmid.manifest").exists()
         # A node that Slurm had to kill would have left its socket.
         assert "plasmid-1-" not in run(*as_user, "srun", "--nodes=2", "ls", "/tmp").stdout
+
+
+@pytest.mark.parametrize("machine, host", [("m1", "127.0.0.1"), ("m2", "10.0.0.2")])
+def test_a_job_of_one_machine_reaches_the_catalog_beside_salloc(home, machine, host):
+    (home / "task.py").write_text(
+        "import plasmid; store = plasmid.connect()\n"
+        "store.put(b'ACGT', job=store.job('results'), key='k'); print(store.node)"
+    )
+    with start_slurm(home, machines=2) as as_user:
+        salloc = ["env", f"PYTHONPATH={home}/package", "salloc", f"-w{machine}", "--mem=600M"]
+        done = run(*as_user, *salloc, "plasmid", "slurm", "--", "srun", "python", "task.py")
+    assert done.returncode == 0 and done.stdout.startswith(f"{host}:"), done.stderr
 
 
 def test_a_node_of_a_job_still_drains_on_a_sigterm_that_is_not_slurms(scratch):
