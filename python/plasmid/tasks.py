@@ -93,7 +93,11 @@ def _save_each(results: Iterable[Any], job: Job) -> list[Ref]:
             else:
                 batch.append(b"".join(parts))  # The next result may use the same memory.
                 batched += size
+        earlier = refs.copy()
         save_batch()
+        if earlier:  # A node may have crashed since they were saved, with their only copies.
+            firsts = [(ref, 0, 1) for ref in earlier]
+            _on_node(lambda store: store.get_ranges(firsts, verify=False))
     except BaseException as error:
         has_waited = isinstance(error, NodeUnreachable)
         with contextlib.suppress(Error):

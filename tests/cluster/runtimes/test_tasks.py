@@ -16,6 +16,7 @@ import numpy as np
 import pytest
 
 import plasmid
+from faults import TIMEOUT
 from load import primary_bytes
 from plasmid import tasks
 from support import MIB, run, wait_until, wait_until_empty
@@ -189,6 +190,27 @@ def test_a_split_task_waits_only_once_for_a_dead_node(cluster, job, monkeypatch)
     with pytest.raises(plasmid.NodeUnreachable):
         outlive_node(job=job)
     assert len(seconds) == 31
+
+
+@pytest.mark.parametrize("rest", [[], [b"small"], [bytes(2 * MIB)]], ids=["none", "small", "large"])
+@pytest.mark.parametrize("copies", [1, 2])
+def test_a_split_task_returns_no_result_that_is_lost(start_cluster, monkeypatch, copies, rest):
+    cluster = start_cluster(3, timeout=TIMEOUT)
+    monkeypatch.setenv("PLASMID_SOCKET", str(cluster.nodes[1].socket))
+    store = cluster.connect(0)
+    job = store.job("tasks", copies=copies)
+
+    @plasmid.task(split=True)
+    def span_a_crash():
+        yield bytes(2 * MIB)
+        cluster.nodes[1].restart()
+        yield from rest
+
+    if copies == 1:
+        with pytest.raises(plasmid.ObjectLost):
+            span_a_crash(job=job)
+    else:
+        assert store.get_values(span_a_crash(job=job)) == [bytes(2 * MIB), *rest]
 
 
 def test_a_task_that_fails_half_way_leaves_no_part(here, there, job):
