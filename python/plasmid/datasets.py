@@ -20,7 +20,7 @@ from typing import Any, NoReturn
 import plasmid
 from plasmid import _native
 from plasmid._native import Dataset, Store
-from plasmid.errors import results_as
+from plasmid.errors import escaped, results_as
 
 __all__ = ["Snapshot", "free", "is_name", "ls", "open", "put", "snapshot"]
 
@@ -96,7 +96,7 @@ def snapshot(
         native = _native.take_snapshot(used, source, timeout)
         undo.callback(native.close)
         if native.note:
-            warnings.warn(native.note, RuntimeWarning, stacklevel=2)
+            warnings.warn(escaped(native.note), RuntimeWarning, stacklevel=2)
         undo.pop_all()
     return Snapshot(native, used if store is None else None)
 

@@ -8,6 +8,13 @@ if TYPE_CHECKING:
     from plasmid._native import Failures, Ref
 
 
+def escaped(text: str) -> str:
+    """Messages quote others' labels, keys and file names, which must not command a terminal."""
+    if text.isprintable():
+        return text
+    return "".join(letter if letter.isprintable() else repr(letter)[1:-1] for letter in text)
+
+
 class Error(Exception):
     """The base of all of Plasmid's errors.
 
@@ -30,6 +37,9 @@ class Error(Exception):
     @results.setter
     def results(self, results: list | None) -> None:
         self._results, self._failures = results, None
+
+    def __str__(self) -> str:
+        return escaped(super().__str__())
 
     def __reduce__(self) -> tuple:
         results, state = self.results, dict(self.__dict__)
@@ -102,6 +112,9 @@ class SystemFailure(Error):
 
 class ClusterError(Error):
     """A cluster on this machine could not be started or found."""
+
+    def __str__(self) -> str:  # It may quote the lines of a log.
+        return "\n".join(map(escaped, Exception.__str__(self).split("\n")))
 
 
 @contextlib.contextmanager

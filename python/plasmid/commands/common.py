@@ -11,7 +11,7 @@ from collections.abc import Callable, Iterator, Sequence
 
 from plasmid import Store
 from plasmid._native import format_size, parse_duration, put_datasets
-from plasmid.errors import Error, ObjectLost
+from plasmid.errors import Error, ObjectLost, escaped
 
 # A short job shows nothing, and a log gets fewer lines than a terminal.
 FIRST_REPORT_SECONDS = 1
@@ -33,7 +33,7 @@ def node_parser(command: str, description: str) -> argparse.ArgumentParser:
 
 def describe(error: Exception) -> str:
     if isinstance(error, OSError) and error.filename:
-        return f"{error.filename}: {error.strerror}"
+        return escaped(f"{error.filename}: {error.strerror}")
     return str(error)
 
 

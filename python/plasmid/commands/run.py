@@ -33,6 +33,8 @@ from plasmid.janitor import janitor
 RESTART_SECONDS = 20  # For which a node is awaited, if it has died before the names were written.
 NAME = re.compile(r"\w[\w.-]*", re.ASCII)
 PLACEHOLDER = re.compile(r"(?<!\$)\{([^{}]+)\}")  # ${NAME} is left to a shell.
+# Others' text that is the same to a shell, whether or not it is quoted.
+PLAIN = re.compile(r"[\w@%+=:,.\-\x80-\U0010ffff]*", re.ASCII)
 GONE = {
     "--writable": "leave it out, since --input now gives a path as it is",
     "--no-mount": "leave it out, since nothing is mounted any more",
@@ -142,6 +144,9 @@ def _run_command(args: argparse.Namespace, snapshots: dict[str, Snapshot]) -> in
     typed |= {name: _absolute(path) for name, path in args.input if name}
     typed |= {name: snapshot.path for name, snapshot in snapshots.items()}
     paths = {name: _from_anywhere(path) for name, path in typed.items()}
+    for name, source in args.snapshot + args.input:
+        if name in snapshots:
+            _refuse_name_in_script(args.command, name, source, os.path.basename(paths[name]))
     command = [_fill_in(word, paths, typed) for word in args.command]
     status, has_left_some = supervise(
         command,
@@ -159,6 +164,19 @@ def _run_command(args: argparse.Namespace, snapshots: dict[str, Snapshot]) -> in
     if has_left_some:
         exit_as(status)  # Closing nothing, so that the guard keeps the files for them.
     return status
+
+
+def _refuse_name_in_script(command: list[str], name: str, source: str, file_name: str) -> None:
+    """Whoever stored a file chose its name, and an argument with more in it may be a script."""
+    if PLAIN.fullmatch(file_name) or file_name == os.path.basename(source.rstrip("/")):
+        return
+    placeholder = f"{{{name}}}"
+    alone = re.compile(rf"(--?[\w-]+=?)?{re.escape(placeholder)}(/[\w./-]*)?")
+    if any(name in PLACEHOLDER.findall(word) and not alone.fullmatch(word) for word in command):
+        raise plasmid.InvalidArgument(
+            f"{source} is called {file_name!r}, which a shell would take for code: give "
+            f'{placeholder} as an argument of its own, or write "${name}" in the script'
+        )
 
 
 def _parse(argv: list[str]) -> argparse.Namespace:

@@ -22,6 +22,7 @@ from pathlib import Path
 from typing import Any, NoReturn
 
 from plasmid import _native
+from plasmid.errors import escaped
 
 PR_SET_PDEATHSIG, PR_SET_CHILD_SUBREAPER = 1, 36
 ORPHANED = signal.SIGRTMAX
@@ -171,7 +172,7 @@ def exit_as(status: int) -> NoReturn:
 
 def complain(text: str) -> int:
     with contextlib.suppress(OSError):  # The terminal may have hung up.
-        print(f"plasmid run: {text}", file=sys.stderr, flush=True)
+        print(f"plasmid run: {escaped(text)}", file=sys.stderr, flush=True)
     return OUR_FAILURE
 
 
@@ -217,7 +218,7 @@ def _execute(
             raise FileNotFoundError(errno.ENOENT, "the command's name is empty")
         _become(list(map(os.fsencode, command)), environment)
     except OSError as error:
-        print(f"plasmid run: cannot run {command[0]}: {error.strerror}", file=sys.stderr)
+        complain(f"cannot run {command[0]}: {error.strerror}")
         return NOT_FOUND if isinstance(error, FileNotFoundError) else CANNOT_RUN
 
 
