@@ -79,7 +79,7 @@ class KeyExists(Error):
     """The key names an object with other bytes."""
 
     ref: "Ref"
-    """That object."""
+    """That object. The error of a shuffle has none."""
 
 
 class ObjectCorrupt(Error):

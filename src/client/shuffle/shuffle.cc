@@ -97,11 +97,12 @@ Result<Shuffle> Client::shuffle(const Job& job, std::string_view name,
   if (const Result<> valid = shuffles::check_shuffle(shuffle); !valid) return fail(valid.error());
   shuffle.nodes.resize(
       std::min({shuffle.nodes.size(), std::size_t{shuffle.partitions}, wire::kMostNodes}));
-  shuffles::Steps steps(*this, shuffle, options.wait);
+  Client client = State::pin(session);
+  shuffles::Steps steps(client, shuffle, options.wait);
   const Result<> made =
       find_or_make_child(*session, job.id, name, steps.wait()).and_then([&](JobId id) {
         shuffle.job.id = id;
-        return agree_on_layout(*this, shuffle, steps);
+        return agree_on_layout(client, shuffle, steps);
       });
   if (!made) return shuffles::fail_in(shuffle, made.error());
   return shuffle;

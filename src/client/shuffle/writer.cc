@@ -1,6 +1,7 @@
 // One attempt of a producer: its packs, where they go, and its commit.
 #include <algorithm>
 #include <deque>
+#include <ranges>
 
 #include "client/client_state.h"
 #include "client/shuffle/steps.h"
@@ -123,9 +124,32 @@ class Placer {
   Set<Address> avoided_;
 };
 
-std::vector<Ref> packs_in(Bytes manifest) {
-  std::vector<Ref> packs = load_all<Ref>(manifest);
-  std::erase_if(packs, [](const Ref& pack) { return pack.size == 0; });
+// The packs of each group.
+using Rows = std::vector<std::vector<Ref>>;
+
+Rows rows_in(Bytes manifest, std::size_t groups) {
+  const std::vector<Ref> cells = load_all<Ref>(manifest);
+  Rows rows(groups);
+  for (std::size_t i = 0; i < cells.size(); ++i) {
+    if (cells[i].size != 0) rows[i * groups / cells.size()].push_back(cells[i]);
+  }
+  return rows;
+}
+
+std::vector<Ref> manifest_of(const Rows& rows) {
+  std::size_t width = 0;
+  for (const std::vector<Ref>& row : rows) width = std::max(width, row.size());
+  std::vector<Ref> manifest;
+  for (const std::vector<Ref>& row : rows) {
+    std::ranges::copy(row, std::back_inserter(manifest));
+    manifest.resize(manifest.size() + width - row.size());
+  }
+  return manifest;
+}
+
+std::vector<Ref> packs_in(const Rows& rows) {
+  std::vector<Ref> packs;
+  std::ranges::copy(rows | std::views::join, std::back_inserter(packs));
   return packs;
 }
 
@@ -154,7 +178,7 @@ std::deque<Pack> pack_up(const Shuffle& shuffle, std::uint32_t producer,
 class Attempt {
  public:
   Attempt(Client& client, const Client::State& state, Shuffle shuffle, std::uint32_t producer)
-      : client_(client),
+      : owner_(client),
         capacity_(state.latest()->capacity()),
         timeout_(state.latest()->timeout()),
         shuffle_(std::move(shuffle)),
@@ -163,15 +187,16 @@ class Attempt {
   Attempt(const Attempt&) = delete;
   Attempt& operator=(const Attempt&) = delete;
   ~Attempt() {
-    std::erase_if(packs_, [](const Ref& pack) { return pack.size == 0; });
-    if (!packs_.empty()) std::ignore = client_.start_free(packs_);
+    std::erase_if(own_, [](const Ref& object) { return object.size == 0; });
+    if (!own_.empty()) std::ignore = owner_.start_free(own_);
   }
 
   std::uint64_t batch_bytes() const { return std::clamp(capacity_ / 4, kMiB, 128 * kMiB); }
 
   template <class Step>
   auto take_step(const Wait& wait, Step step) -> std::invoke_result_t<Step, Steps&> {
-    Steps steps(client_, shuffle_, wait);
+    if (!client_) client_ = Client::State::pin(owner_, wait);
+    Steps steps(*client_, shuffle_, wait);
     if (std::exchange(is_over_, true))
       return fail_in(shuffle_,
                      {ErrorCode::kInvalidArgument, "the attempt has committed or failed"});
@@ -185,19 +210,24 @@ class Attempt {
 
  private:
   Result<> save(const std::deque<Pack>& packs, Steps& steps);
-  std::vector<Ref> make_manifest() const;
-  Result<std::optional<Keyed>> offer(const ObjectId& replaces, Steps& steps);
-  Result<> mend(const Keyed& first, Steps& steps);
+  Rows own_rows() const;
+  Result<std::optional<Keyed>> offer(const Rows& rows, const ObjectId& replaces, Steps& steps);
   Result<> probe(std::span<const Ref> packs, Steps& steps);
+  Result<Set<ObjectId>> find_lost(std::span<const Ref> packs, Steps& steps);
+  Result<> mend(const Keyed& first, Steps& steps);
+  Result<> give_way_to_other_pieces(const Keyed& first, Steps& steps);
 
-  Client& client_;
+  Client& owner_;
+  std::optional<Client> client_;  // On the connection of the first step.
   const std::uint64_t capacity_;
   const Duration timeout_;
   const Shuffle shuffle_;
   const std::uint32_t producer_;
   Placer placer_;
-  std::vector<Ref> packs_;  // While they are this attempt's to free. One that failed is zeros.
-  std::vector<std::uint32_t> groups_;  // Of `packs_`.
+  // What is still this attempt's to free. Until the commit, that is its packs in order, with zeros
+  // for one that has failed.
+  std::vector<Ref> own_;
+  std::vector<std::uint32_t> groups_;  // Of its packs.
   // It depends on the order within each partition, but not on batches, packs or nodes.
   KeyTag digest_{};
   Map<std::uint32_t, std::uint64_t> counts_;
@@ -224,24 +254,24 @@ Result<> Attempt::write(std::span<const ShufflePiece> pieces, Steps& steps) {
 
 // Packs that a full or silent node has not taken go to others.
 Result<> Attempt::save(const std::deque<Pack>& packs, Steps& steps) {
-  const std::size_t first = packs_.size();
-  packs_.resize(first + packs.size());
+  const std::size_t first = own_.size();
+  own_.resize(first + packs.size());
   for (const Pack& pack : packs) groups_.push_back(pack.group());
   for (int placings = 1;; ++placings) {
     std::vector<const Pack*> unsaved;
     std::vector<std::span<const Bytes>> objects;
     std::vector<Ref*> refs;
     for (std::size_t i = 0; i < packs.size(); ++i) {
-      if (packs_[first + i].size != 0) continue;
+      if (own_[first + i].size != 0) continue;
       unsaved.push_back(&packs[i]);
       objects.push_back(packs[i].parts());
-      refs.push_back(&packs_[first + i]);
+      refs.push_back(&own_[first + i]);
     }
     if (unsaved.empty()) return {};
     const std::vector<Address> homes = placer_.place(unsaved);
     const Time began = os::now();
     const auto made =
-        client_.scatter_joined(objects, homes, {.wait = steps.wait(), .job = shuffle_.job});
+        client_->scatter_joined(objects, homes, {.wait = steps.wait(), .job = shuffle_.job});
     // The scatter passes over silent homes itself. Any other silence has had its one timeout.
     const bool was_brief = os::now() - began < timeout_ / 2;
     const auto is_of_node = [&](const Error& error) {
@@ -262,27 +292,33 @@ Result<> Attempt::save(const std::deque<Pack>& packs, Steps& steps) {
   }
 }
 
-std::vector<Ref> Attempt::make_manifest() const {
-  std::vector<std::size_t> counts(groups_of(shuffle_));
-  for (const std::uint32_t group : groups_) ++counts[group];
-  const std::size_t width = std::ranges::max(counts);
-  std::vector<Ref> manifest(width * counts.size());
-  for (std::size_t i = packs_.size(); i-- > 0;)
-    manifest[(groups_[i] * width) + --counts[groups_[i]]] = packs_[i];
-  return manifest;
+Rows Attempt::own_rows() const {
+  Rows rows(groups_of(shuffle_));
+  for (std::size_t i = 0; i < groups_.size(); ++i) rows[groups_[i]].push_back(own_[i]);
+  return rows;
 }
 
 // Gives the attempt that is in the way, if this one has not got the key. Unless it is known to have
-// lost, its packs may be in use, and are left for the shuffle's end.
-Result<std::optional<Keyed>> Attempt::offer(const ObjectId& replaces, Steps& steps) {
-  const std::vector<Ref> manifest = make_manifest();
+// lost, its packs may be in use, and are left for the shuffle's end. The probe comes last, since a
+// node may have failed at any time since it took a pack.
+Result<std::optional<Keyed>> Attempt::offer(const Rows& rows, const ObjectId& replaces,
+                                            Steps& steps) {
+  const std::vector<Ref> manifest = manifest_of(rows);
   const Result<Ref> ref = steps.put(std::as_bytes(std::span(manifest)));
   if (!ref) return fail(ref.error());
-  std::vector<Ref> packs = std::exchange(packs_, {});
+  const std::vector<Ref> packs = packs_in(rows);
+  if (const Result<> are_there = probe(packs, steps); !are_there) {
+    std::ignore = owner_.start_free(std::span(&*ref, 1));
+    return fail(are_there.error());
+  }
+  Set<ObjectId> offered;
+  for (const Ref& pack : packs) offered.insert(pack.id);
+  std::vector<Ref> all = own_;
+  std::erase_if(own_, [&](const Ref& pack) { return offered.contains(pack.id); });
   const Result<Keyed> named = steps.name({key_of(producer_), *ref, digest_, replaces});
   if (!named) return fail(named.error());
   if (named->ref != *ref) {
-    packs_ = std::move(packs);
+    own_ = std::move(all);
     return *named;
   }
   std::ignore = steps.renew_index_if_complete();  // Readers can do without.
@@ -290,47 +326,79 @@ Result<std::optional<Keyed>> Attempt::offer(const ObjectId& replaces, Steps& ste
 }
 
 Result<> Attempt::probe(std::span<const Ref> packs, Steps& steps) {
-  std::vector<RefRange> bytes;
-  for (const Ref& pack : packs) bytes.push_back({pack, {0, 1}});
-  for (const Result<View>& view : client_.get_ranges(bytes, {steps.wait()})) {
-    if (!view) return fail(view.error());
+  constexpr std::size_t kMostAtOnce = 4096;
+  for (; !packs.empty(); packs = packs.subspan(std::min(kMostAtOnce, packs.size()))) {
+    std::vector<RefRange> bytes;
+    for (const Ref& pack : packs | std::views::take(kMostAtOnce)) bytes.push_back({pack, {0, 1}});
+    for (const Result<View>& view : client_->get_ranges(bytes, {steps.wait()})) {
+      if (!view) return fail(view.error());
+    }
   }
   return {};
 }
 
-// The same pieces take the place of the first attempt's, since only to read all of those would show
-// that they are sound. But a straggler's own packs may have been lost while it waited.
+// It reads them whole, since a probe would miss damage.
+Result<Set<ObjectId>> Attempt::find_lost(std::span<const Ref> packs, Steps& steps) {
+  Result<Stream> stream = client_->stream(packs);
+  if (!stream) return fail(stream.error());
+  for (Set<ObjectId> lost;;) {
+    const auto item = stream->next(steps.wait());
+    if (!item) return fail(item.error());
+    if (!*item) return lost;
+    const auto& [pack, view] = **item;
+    if (!view && !is_loss(view.error())) return fail(view.error());
+    if (!view) lost.insert(pack.id);
+  }
+}
+
+// The same pieces take the place of the first attempt's, but only in the groups that have a loss.
 Result<> Attempt::mend(const Keyed& first, Steps& steps) {
-  if (Result<> is_whole = probe(packs_, steps); !is_whole) return is_whole;
-  const Result<View> manifest = client_.get(first.ref, {steps.wait(kTimeToTidy)});
-  return offer(first.ref.id, steps).map([&](const std::optional<Keyed>& rival) {
-    if (rival || !manifest) return;
-    std::ignore = client_.free(packs_in(manifest->bytes()), steps.wait(kTimeToTidy));
+  Rows rows = own_rows();
+  std::vector<Ref> replaced;
+  if (const Result<View> manifest = client_->get(first.ref, {steps.wait()})) {
+    const Rows earlier = rows_in(manifest->bytes(), rows.size());
+    const auto lost = find_lost(packs_in(earlier), steps);
+    if (!lost || lost->empty()) return lost.map([](const auto& /*none*/) {});
+    for (std::size_t group = 0; group < rows.size(); ++group) {
+      const auto is_lost = [&](const Ref& pack) { return lost->contains(pack.id); };
+      if (std::ranges::none_of(earlier[group], is_lost)) {
+        rows[group] = earlier[group];
+      } else {
+        std::ranges::copy(earlier[group], std::back_inserter(replaced));
+      }
+    }
+  } else if (!is_loss(manifest.error())) {
+    return fail(manifest.error());
+  }
+  return offer(rows, first.ref.id, steps).map([&](const std::optional<Keyed>& rival) {
+    if (!rival && !replaced.empty()) std::ignore = client_->free(replaced, steps.wait(kTimeToTidy));
   });
 }
 
-Result<bool> Attempt::commit(Steps& steps) {
-  const Result<std::optional<Keyed>> first = offer({}, steps);
-  if (!first || !*first) return first.map([](const auto& /*none*/) { return true; });
-  const bool is_same = (*first)->tag == digest_;
-  if (is_same) {
-    const Result<> mended = mend(**first, steps);
-    if (mended || !is_loss(mended.error())) return mended.map([] { return false; });
-  }
-  const Result<> is_whole =
-      client_.get((*first)->ref, {steps.wait()}).and_then([&](const View& manifest) {
-        return probe(packs_in(manifest.bytes()), steps);
-      });
+// The error has no ref. To free the first attempt's manifest would let these pieces in.
+Result<> Attempt::give_way_to_other_pieces(const Keyed& first, Steps& steps) {
+  Result<> is_whole = client_->get(first.ref, {steps.wait()}).and_then([&](const View& manifest) {
+    return probe(packs_in(rows_in(manifest.bytes(), groups_of(shuffle_))), steps);
+  });
   // If they were freed, a rerun has just taken their place.
-  if (is_whole || is_whole.error().code == ErrorCode::kObjectFreed) return false;
-  if (is_same || !is_loss(is_whole.error())) return fail(is_whole.error());
-  return fail(
-      {ErrorCode::kKeyExists,
-       fmt::format("producer {} wrote other pieces before, which readers may have seen, and "
-                   "those are lost ({}); free the shuffle, and run all its producers again",
-                   producer_, is_whole.error().message),
-       {},
-       std::make_shared<Ref>((*first)->ref)});
+  if (is_whole || is_whole.error().code == ErrorCode::kObjectFreed) return {};
+  if (!is_loss(is_whole.error())) return is_whole;
+  return fail(ErrorCode::kKeyExists,
+              fmt::format("producer {} wrote other pieces before, which readers may have seen, and "
+                          "those are lost ({}); free the shuffle, and run all its producers again",
+                          producer_, is_whole.error().message));
+}
+
+// An attempt that comes second has no use for most of its packs, and so need not mind their loss.
+Result<bool> Attempt::commit(Steps& steps) {
+  Result<std::optional<Keyed>> first = offer(own_rows(), {}, steps);
+  if (!first && is_loss(first.error())) {
+    if (auto found = steps.find(key_of(producer_)); found && *found) first = std::move(found);
+  }
+  if (!first || !*first) return first.map([](const auto& /*none*/) { return true; });
+  return ((*first)->tag == digest_ ? mend(**first, steps)
+                                   : give_way_to_other_pieces(**first, steps))
+      .map([] { return false; });
 }
 
 }  // namespace shuffles

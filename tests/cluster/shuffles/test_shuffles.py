@@ -12,7 +12,7 @@ import pytest
 import plasmid
 from faults import TIMEOUT
 from plasmid.aio import AsyncStore
-from support import KIB, MIB, flip_bit, in_parallel, total_of, wait_until, wait_until_empty
+from support import KIB, MIB, flip_bit, in_parallel, pattern, total_of, wait_until, wait_until_empty
 
 
 def pieces_of(seed: object, partitions: int, count: int = 60, largest: int = 9000) -> list:
@@ -244,7 +244,64 @@ def test_lost_pieces_name_their_producers_and_a_rerun_mends_them(start_cluster, 
     assert_reads(stores[0], shuffle, written)
 
 
-def test_a_reader_goes_on_where_it_was_though_a_rerun_replaces_its_pieces(cluster, here, there):
+def test_other_pieces_get_no_ref_whose_free_would_let_them_in(start_cluster):
+    cluster = start_cluster(2, timeout=TIMEOUT)
+    store = cluster.connect(0)
+    shuffle = store.shuffle(store.job("j", copies=1), "s", 1, 2, nodes=cluster.names)
+    written = [[(0, b"seen"), (1, b"lost")]]
+    assert store.write_shuffle(shuffle, 0, written[0])
+    cluster.nodes[1].kill()
+    with pytest.raises(plasmid.KeyExists) as caught:
+        store.write_shuffle(shuffle, 0, [(0, b"other")])
+    assert getattr(caught.value, "ref", None) is None
+    assert store.write_shuffle(shuffle, 0, written[0]) is False
+    assert_reads(store, shuffle, written)
+
+
+def test_a_duplicate_takes_nothing_from_the_winner(start_cluster):
+    cluster = start_cluster(2, timeout=TIMEOUT)
+    winner, loser = connect_all(cluster)
+    shuffle = winner.shuffle(winner.job("j", copies=1), "s", 1, 1, nodes=[winner.node])
+    written = write_all([winner], shuffle)
+    assert loser.write_shuffle(shuffle, 0, written[0]) is False
+    cluster.nodes[1].kill()
+    assert_reads(winner, shuffle, written)
+
+
+def test_a_reader_goes_on_where_it_was_once_a_rerun_has_mended_one_group(start_cluster):
+    cluster = start_cluster(3, timeout=TIMEOUT)
+    store = cluster.connect(0)
+    shuffle = store.shuffle(store.job("j", copies=1), "s", 1, 2, nodes=cluster.names[1:])
+    written = [[(number % 2, pattern(number, 700 * KIB)) for number in range(12)]]
+    assert store.write_shuffle(shuffle, 0, written[0])
+    readers = [store.read_shuffle(shuffle, partition) for partition in range(2)]
+    firsts = [next(reader) for reader in readers]
+    cluster.nodes[2].kill()
+    assert store.write_shuffle(shuffle, 0, iter(written[0])) is False
+    for partition, reader in enumerate(readers):
+        assert [firsts[partition], *reader] == expected(written, partition)
+
+
+@pytest.mark.parametrize("victim", [0, 1], ids=["its own node", "another node"])
+def test_a_write_raises_if_a_restart_has_lost_its_earlier_pieces(start_cluster, victim):
+    cluster = start_cluster(2, store="32MiB", timeout=TIMEOUT)
+    store = cluster.connect(0)
+    job = store.job("j", copies=1, detached=True)
+    shuffle = store.shuffle(job, "s", 1, 1, nodes=[cluster.names[victim]])
+
+    def pieces():
+        yield from ((0, bytes(MIB)) for _ in range(9))
+        assert cluster.connect(victim).stats()["store_primary_bytes"] > MIB
+        cluster.nodes[victim].restart()
+        yield 0, b"last"
+
+    with pytest.raises((plasmid.NodeUnreachable, plasmid.ObjectLost)):
+        store.write_shuffle(shuffle, 0, pieces())
+    assert store.write_shuffle(shuffle, 0, [(0, b"other pieces")]) is True
+    assert read(store, shuffle, 0) == [(0, b"other pieces")]
+
+
+def test_a_reader_goes_on_where_it_was_though_its_producers_run_again(cluster, here, there):
     stores = connect_all(cluster)
     shuffle = here.shuffle(here.job("j"), "s", 2, 1)
     written = write_all(stores, shuffle, count=100, largest=800 * KIB)
