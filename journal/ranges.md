@@ -44,6 +44,42 @@ The checksum is mixed with the object's size and checksum, so another object of 
 
 So dense ranges are as fast as objects, and sparse ones are not quite: for each, the holder's deciding thread reads about 80 KB of cold memory. For sparse ranges of 1 KB that cost dominates, and they took twice as long as objects on a busy machine. Hashing outside the `CoreLock` is the next thing to try.
 
+## Tying a slice to its ref
+The holder's word was worth less than we thought: it checked a block against a list that [nobody had checked](bugs/ranges-checksum-not-tied-to-the-ref.md). Only the last option of each group was built.
+
+| Question | Option | Why, or why not |
+|---|---|---|
+| A spilled object's list | Keep it in memory | A terabyte on disk would take up to 140 MB of heap |
+| | Salt each entry in the file | The file is written straight from the store, so that needs a copy |
+| | **Read all of it with each batch of slices** | It replaces a seek for one entry. Whole gets do not pay, since their readers check the list |
+| Slices that share a block's check | Hash every slice before the block | Express grants are answered one by one, so each would cost a block |
+| | **Hash them in a private copy of the block** | One fault cannot spoil both that copy and the bytes that are sent |
+| A shuffle's local pieces | Salt a pack's own checks with its attempt | Manifests have no room for a salt, and workers of 3.0 and saved jobs share both formats |
+| | **The store's checks, as for any range** | A reader hashes the blocks around its pieces. The pack's own checks stay, for holders of 3.0 |
+
+Release 3.0 and this change, in turn, on five cores of a busy machine. Each figure is a median in milliseconds, and there are three runs. The object has 512 MiB.
+
+| From another node | 3.0 | Tied |
+|---|--:|--:|
+| 4 KiB | 0.064, 0.058, 0.064 | 0.072, 0.058, 0.062 |
+| 64 MiB | 15, 12, 10 | 14, 12, 14 |
+| 4,000 dense ranges of 20 KB | 26, 25, 25 | 31, 27, 29 |
+| 4,000 sparse ranges of 1 KB | 20, 21, 21 | 25, 22, 25 |
+| 4 KiB, spilled | 0.49, 0.47, 0.40 | 0.58, 0.56, 0.46 |
+| 64 MiB, spilled | 131, 117, 133 | 79, 131, 78 |
+| The dense ranges, spilled | 164, 130, 111 | 92, 94, 96 |
+| The sparse ranges, spilled | 385, 252, 333 | 287, 294, 281 |
+
+| One partition, on its own node | 3.0 | Tied |
+|---|--:|--:|
+| 500 pieces of 200 bytes, in packs of 32 | 3.2, 4.4, 2.2 | 7.2, 3.8, 5.2 |
+| 500 pieces of 5 KB, in packs of 32 | 8.5, 3.3, 3.2 | 15, 12, 15 |
+| 20 pieces of 1 MB, in packs of 8 | 3.0, 1.3, 1.2 | 2.6, 3.0, 2.4 |
+
+A first version took two items of a batch for one block if they began at the same place, as an empty object and its neighbour do, and dropped a sound copy. Seed 2153 and `test_random_reads_over_five_times_the_store_are_right` showed it.
+
+We expected spilled ranges to suffer most. Long ones gain, since a batch no longer seeks for an entry before each block. The worst case is a pack just under 256 KiB, which is one block, and is hashed twice for each of its readers.
+
 ## The figures of single ranges
 These are from when ranges moved whole blocks. Two nodes on three cores of a busy machine, over loopback. Medians, at random offsets in an object of 1 GiB:
 

@@ -50,7 +50,7 @@ If the last producer dies first, readers lose patience in rounds of doubling siz
 An index with each reader's row would save readers a step, but one worker would have to read all the manifests: 2 GB for 32,000 producers and 1,000 nodes. So each reader takes its own row from each manifest, as a range. Small manifests are fetched whole, and the node's other readers then find them cached.
 
 ## Checks
-A local range is checked by hashing the blocks around it, which is 60 KiB for an entry of 32 bytes. The writer hashes each piece for the digest anyway. So entries and pieces carry checksums of their own, and a reader hashes only its own bytes. After a mismatch it reads again with the store's checks, which drop the damaged copy.
+A local range is checked by hashing the blocks around it, which is 60 KiB for an entry of 32 bytes. The writer hashes each piece for the digest anyway. So entries and pieces carry checksums of their own, and at first a reader hashed only its own bytes. But another pack's bytes pass those checks, so a reader now [pays for the store's too](ranges.md#tying-a-slice-to-its-ref).
 
 ## Against the main job, and against others
 With the defaults on 32 idle cores, `dense` warm took 1.17 to 1.22 s in six runs, which is 1.22 to 1.27 times its wire limit. In one run at 03e69e60, `crumbs` took 3.31 s and 103 CPU seconds as a shuffle, and 13.04 s and 411 as the main job.

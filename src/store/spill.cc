@@ -445,8 +445,8 @@ void Restorer::on_read(bool succeeded) {
     if (succeeded) store_.note_progress(*entry.room);
     if (!succeeded) {
       finish(entry, Restored::kUnreadable);
-    } else if (!check(entry)) {
-      finish(entry, Restored::kDamaged);
+    } else if (const std::optional<std::uint32_t> wrong = find_damage(entry)) {
+      on_wrong_read(entry, *wrong);
     } else if (entry.checked == entry.copy->layout().data_blocks()) {
       finish(entry, Restored::kIntact);
     } else {
@@ -455,10 +455,19 @@ void Restorer::on_read(bool succeeded) {
   }
 }
 
-bool Restorer::check(Entry& entry) {
+std::optional<std::uint32_t> Restorer::find_damage(Entry& entry) {
   const Copy& copy = *entry.copy;
   const std::uint32_t first = std::exchange(entry.checked, entry.asked);
-  return !copy.layout().find_damage(store_.bytes(*entry.room), copy.checksum, first, entry.asked);
+  return copy.layout().find_damage(store_.bytes(*entry.room), copy.checksum, first, entry.asked);
+}
+
+// A disk can give wrong bytes for right ones. So the copy is damaged only if the same block is
+// wrong again, and a disk that errs here and there counts as failing.
+void Restorer::on_wrong_read(Entry& entry, std::uint32_t block) {
+  if (std::exchange(entry.wrong_block, block) == block) return finish(entry, Restored::kDamaged);
+  if (++entry.wrong_reads == 4) return finish(entry, Restored::kUnreadable);
+  entry.checked = 0;
+  queued_.push_back(entry);
 }
 
 void Restorer::finish(Entry& entry, Restored result) {

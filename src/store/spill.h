@@ -238,6 +238,8 @@ class Restorer {
     // Data blocks that have been checked, and those that have been asked for.
     std::uint32_t checked = 0;
     std::uint32_t asked = 0;
+    std::optional<std::uint32_t> wrong_block;  // In the last read that had one.
+    std::uint8_t wrong_reads = 0;
     // Set to read the copy although nobody waits for it.
     bool is_retry = false;
   };
@@ -246,7 +248,8 @@ class Restorer {
   static std::uint64_t ask(Entry& entry, std::uint64_t bytes, DiskJob& job);
   void read_some();
   void on_read(bool succeeded);
-  bool check(Entry& entry);
+  std::optional<std::uint32_t> find_damage(Entry& entry);
+  void on_wrong_read(Entry& entry, std::uint32_t block);
   void finish(Entry& entry, Restored result);
 
   Store& store_;

@@ -7,7 +7,7 @@
 //
 // A *pack* has some of one producer's pieces for one group. It begins with a PackEntry for each
 // partition of the group. That leads to a PieceEntry for each piece, and then to the pieces.
-// Entries have checksums of their own, so a reader hashes only its own bytes, and not whole blocks.
+// Entries have checksums of their own. Those name no pack, so a reader has the store's checks too.
 //
 // A saved job has packs as they are, so a change to them needs a new archive::kSaveFormat.
 #pragma once

@@ -189,7 +189,6 @@ Result<PartitionReader::Packs> PartitionReader::read_manifests(Losses& losses, S
   return packs;
 }
 
-// What fails its own checksum is read again with the store's, which finds a sound copy.
 Result<std::deque<Stretch>> PartitionReader::read_entries(const Packs& packs, Losses& losses,
                                                           Steps& steps) {
   const ByteRange place{partition_ / groups_of(shuffle_) * sizeof(PackEntry), sizeof(PackEntry)};
@@ -203,10 +202,9 @@ Result<std::deque<Stretch>> PartitionReader::read_entries(const Packs& packs, Lo
     });
   };
   std::deque<Stretch> stretches;
-  const std::vector<Result<View>> views = client_.get_ranges(ranges, {steps.wait(), false});
+  const std::vector<Result<View>> views = client_.get_ranges(ranges, {steps.wait()});
   for (auto view = views.begin(); const auto& [producer, pack] : packs) {
-    Result<PackEntry> entry = parse(*view, pack);
-    if (*view++ && !entry) entry = parse(client_.get_range(pack, place, {steps.wait()}), pack);
+    const Result<PackEntry> entry = parse(*view++, pack);
     if (!entry) {
       if (auto noted = losses.note(producer, entry.error()); !noted) return fail(noted.error());
     } else if (entry->pieces > 0) {
@@ -251,12 +249,9 @@ Result<> PartitionReader::read_window(Steps& steps) {
     if (!ranges.empty() && (bytes > window_ || pieces > kMostPiecesInWindow)) break;
     std::ranges::copy(stretch.ranges(), std::back_inserter(ranges));
   }
-  const std::vector<Result<View>> views = client_.get_ranges(ranges, {steps.wait(), false});
+  const std::vector<Result<View>> views = client_.get_ranges(ranges, {steps.wait()});
   for (std::span rest(views); !rest.empty(); rest = rest.subspan(2)) {
-    const Stretch& stretch = stretches_->front();
-    Result<> unpacked = unpack(stretch, rest);
-    if (!unpacked && rest[0] && rest[1])
-      unpacked = unpack(stretch, client_.get_ranges(stretch.ranges(), {steps.wait()}));
+    const Result<> unpacked = unpack(stretches_->front(), rest);
     if (!unpacked) return on_failure(unpacked.error());
     stretches_->pop_front();
   }

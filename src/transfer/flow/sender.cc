@@ -125,7 +125,7 @@ bool Sender::send_express(Outlet& outlet, const wire::Grant& grant) {
     peers_.send_piece(outlet.peer, {.overtakes = overtakes, .holds = wire::Holds::kReferred}, 0);
   } else {
     send(outlet, grant, *copy, {grant.length, leases_.age_for_peer(*copy, false), overtakes},
-         copy->extent_of(grant.block).offset, express_);
+         {copy->extent_of(grant.block).offset}, express_);
   }
   return true;
 }
@@ -140,27 +140,15 @@ bool Sender::refer(PeerId reader, const wire::Grant& grant, const Copy& copy) {
   return true;
 }
 
-// The object's list has no checksum for a slice, so the holder makes one, and then hashes the block
-// around it. If that is damaged, the sum is one that the reader will find wrong. A block from the
-// spill file has just been checked.
+// If the copy is damaged, the sum is one that the reader will find wrong.
 std::uint64_t Sender::sum_of_slice(const wire::Grant& grant, const Copy& copy,
-                                   std::uint64_t offset) {
-  const Bytes block = copy.is_in_memory()
-                          ? copy.layout().extent(grant.block).of(store_.bytes(copy))
-                          : spill_buffers_.bytes_at({offset, grant.slice.block_length});
-  const std::uint64_t salt = slice_salt(copy.size, copy.checksum);
-  const auto hash_slice = [&] {
-    return checksum_of(block.subspan(grant.slice.offset, grant.length));
-  };
-  const std::pair which(copy.id, grant.block);
-  if (!copy.is_in_memory() || sound_block_ == which) return salt ^ hash_slice();
-  const std::uint64_t listed =
-      copy.layout().expected(store_.bytes(copy), copy.checksum, grant.block);
-  if (grant.length == block.size()) return salt ^ listed;
-  const std::uint64_t sum = salt ^ hash_slice();
-  if (checksum_of(block) != listed) return ~sum;
-  sound_block_ = which;
-  return sum;
+                                   const SpillBuffers::Block& place) {
+  const std::optional<TiedBlock> block = copy.is_in_memory()
+                                             ? slice_sums_.tie(copy, grant.block)
+                                             : spill_buffers_.tied(place, grant.slice.block_length);
+  const std::optional<std::uint64_t> sum =
+      block ? slice_sums_.sum_of(*block, {grant.slice.offset, grant.length}) : std::nullopt;
+  return sum ? *sum ^ slice_salt(copy.size, copy.checksum) : 0;
 }
 
 // Swarms, repairs and pushes fill links, and are paced by their acks. A piece that follows one
@@ -175,14 +163,15 @@ bool Sender::needs_ack(const Outlet& outlet, const wire::Grant& grant, const Cop
 }
 
 Sender::Sent* Sender::send(Outlet& outlet, const wire::Grant& grant, Copy& copy, wire::Piece piece,
-                           std::uint64_t offset, Window& window) {
-  if (grant.slice.block_length != 0) piece.slice_sum = sum_of_slice(grant, copy, offset);
+                           const SpillBuffers::Block& from, Window& window) {
+  if (grant.slice.block_length != 0) piece.slice_sum = sum_of_slice(grant, copy, from);
   piece.needs_ack = needs_ack(outlet, grant, copy) ? 1 : 0;
   const SharedQueue::Place place = shared_queue_.on_sent(piece.length);
   last_sent_ = context_.now;
   store_.note_progress(copy);
   if (grant.referable != 0) copy.mark_sent();
-  peers_.send_piece(stripe_to(outlet.peer, grant.stripe), piece, offset + grant.slice.offset);
+  peers_.send_piece(stripe_to(outlet.peer, grant.stripe), piece,
+                    from.offset.value() + grant.slice.offset);
   sent_bytes_ += piece.length;
   leases_.shares().count_sent(copy.id.owner, piece.length);
   if (piece.needs_ack == 0) {
@@ -375,7 +364,7 @@ void Sender::flush() {
     for (const PeerId peer : released) turns_.join(*outlets_.at(peer));
     has_released = !released.empty();
   }
-  sound_block_ = {};
+  slice_sums_.end_round();
   // The queue may have been full for long, while the window was too.
   if (is_held_ && !was_held) next_pings_ = last_sent_ + kBeforeFirstPings;
   if (is_held_ && next_pings_ <= context_.now) ping_those_held();
@@ -469,7 +458,7 @@ Step Sender::send_next(Outlet& outlet) {
       .lease_age_ms = leases_.age_for_peer(*copy, grant.swarm != wire::SwarmKey{}),
       .is_unasked = is_unasked,
       .was_on_disk = static_cast<std::uint8_t>(!copy->is_in_memory())};
-  if (Sent* block = send(outlet, grant, *copy, piece, *bytes->offset, window_)) {
+  if (Sent* block = send(outlet, grant, *copy, piece, *bytes, window_)) {
     block->buffer = std::move(bytes->hold);
     block->flight = outlet.queue_limit.on_sent(piece.length);
   }

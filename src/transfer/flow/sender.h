@@ -117,6 +117,7 @@ class Sender final : private Server {
     return outlet != nullptr ? outlet->acknowledged_bytes : 0;
   }
   std::uint64_t sent_bytes() const { return sent_bytes_; }
+  SliceSums& slice_sums() { return slice_sums_; }
 
  private:
   // As the `unit` of a grant, which is otherwise of no use here: it stands for an offer with bytes.
@@ -184,11 +185,12 @@ class Sender final : private Server {
   bool refer(PeerId reader, const wire::Grant& grant, const Copy& copy);
   bool send_express(Outlet& outlet, const wire::Grant& grant);
   bool needs_ack(const Outlet& outlet, const wire::Grant& grant, const Copy& copy) const;
-  // `offset` is that of the grant's block. Null if the piece needs no Ack.
+  // `from` is where the grant's block lies. Null if the piece needs no Ack.
   Sent* send(Outlet& outlet, const wire::Grant& grant, Copy& copy, wire::Piece piece,
-             std::uint64_t offset, Window& window);
+             const SpillBuffers::Block& from, Window& window);
   void leave_leads_if_served(Outlet& outlet);
-  std::uint64_t sum_of_slice(const wire::Grant& grant, const Copy& copy, std::uint64_t offset);
+  std::uint64_t sum_of_slice(const wire::Grant& grant, const Copy& copy,
+                             const SpillBuffers::Block& place);
   void note_delivery(Outlet& outlet, Sent& sent);
   void on_settled(Outlet& outlet);
   void disconnect_stripes(Outlet& outlet);
@@ -226,7 +228,7 @@ class Sender final : private Server {
   std::vector<PeerId> drained_;
   std::size_t grant_limit_ = wire::kMostGrants;  // No peer may have been told more.
   std::uint64_t sent_bytes_ = 0;
-  std::pair<ObjectId, std::uint32_t> sound_block_{};  // The last that was hashed in this round.
+  SliceSums slice_sums_{context_, store_};
 };
 
 }  // namespace plasmid

@@ -1,6 +1,9 @@
 // Serves spilled objects to peers without taking room in the store. Granted blocks are read from
 // the spill file into a few slots that lie past the end of the store. There they are checked, and
-// then sent like any other block.
+// then sent like any other block. A whole get's reader checks the object's list against the ref
+// itself. The reader of a slice cannot, so for a slice all of the list is read and checked here.
+//
+// A disk can give wrong bytes for right ones, so a copy is damaged only if a second read agrees.
 //
 // A grant that waits for the disk holds up the peer's later grants, and its credit. So while the
 // disk has stalled, such grants are given back, and the peer asks again later.
@@ -15,6 +18,7 @@
 #include "ownership/holder/leases.h"
 #include "store/spill.h"
 #include "store/store.h"
+#include "transfer/flow/slice_sums.h"
 #include "wire/peer_messages.h"
 
 namespace plasmid {
@@ -29,6 +33,7 @@ class SpillBuffers {
   struct Block {
     std::optional<std::uint64_t> offset;  // Nothing if it cannot be read, or is damaged.
     Hold hold{};
+    std::uint64_t sum = 0;  // What it hashed to when it was read.
   };
 
   // Reads ahead through one peer's grants.
@@ -69,6 +74,10 @@ class SpillBuffers {
   SpillBuffers(const Context& context, Bytes memory, Store& store, SpillFile& file, Leases& leases);
 
   Bytes bytes_at(Extent block) const { return block.of(memory_); }
+  // REQUIRES: it was read for the grant of a slice.
+  TiedBlock tied(const Block& block, std::uint64_t length) const {
+    return {bytes_at({block.offset.value(), length}), block.sum};
+  }
 
   void flush();
   bool is_flushed() const { return !changed_ || waiting_.empty(); }
@@ -81,7 +90,11 @@ class SpillBuffers {
     Pin copy;  // Only until it has been read.
     std::uint32_t block = 0;
     bool included = false;
-    std::optional<std::uint64_t> offset{};  // Of the block. Its checksum is just before it.
+    std::optional<std::uint64_t> offset{};  // Of the block.
+    // Of its object's list. Without that, its own entry is just before the block.
+    std::optional<std::uint64_t> list{};
+    std::uint64_t sum = 0;
+    std::uint8_t wrong_reads = 0;
   };
 
   // One slot, with an item for each of a run of grants.
@@ -94,14 +107,16 @@ class SpillBuffers {
     SpillBuffers& spill_buffers;
     std::uint64_t slot;
     std::vector<Item> items;
+    Disk::Spans spans;  // Until it has been read.
     bool is_read = false;
     bool has_failed = false;
   };
 
   std::shared_ptr<Batch> begin(std::span<const wire::Grant> grants, std::size_t most,
                                Reader::Reads reads);
+  void read(std::shared_ptr<Batch> batch);
   void on_read(bool succeeded);
-  bool is_intact(const Item& item) const;
+  bool check_blocks(Batch& batch) const;
   bool is_in_same_stall() const { return stalled_for_ && file_.busy_for() >= *stalled_for_; }
 
   const Context& context_;

@@ -102,7 +102,16 @@ void RangeDownload::give_up_holder(wire::Holds holds, Time asked) {
   wake_();
 }
 
-// SpillBuffers has checked each block that it gives.
+// Hashes the slice in its place, as one that comes from a peer is.
+bool RangeDownload::copy_slice(Slice& slice, const TiedBlock& block) {
+  const Extent part{slice.offset, slice.length};
+  const MutableBytes place = tools_.store.room_of(*room_).subspan(slice.place, slice.length);
+  copy_bytes(part.of(block.bytes), place);
+  if (tools_.transfer.sender().slice_sums().sum_of(block, part) != checksum_of(place)) return false;
+  land(slice);
+  return true;
+}
+
 RangeDownload::FromDisk RangeDownload::take_from_disk() {
   SpillBuffers& buffers = tools_.transfer.spill_buffers();
   if (!disk_) disk_.reset(new DiskReads{{buffers, wake_}});  // NOLINT(modernize-make-unique)
@@ -111,18 +120,20 @@ RangeDownload::FromDisk RangeDownload::take_from_disk() {
     const Copy* copy = tools_.store.find(ref_.id);
     if (copy == nullptr || copy->is_in_memory() || !copy->matches(ref_)) return FromDisk::kFailed;
     for (; !wanted_.empty() && asked.size() < kSlicesAskedOfDisk; wanted_.pop_back()) {
+      const Range next = choose().value();
       asked.push_back({.object = ref_.id,
-                       .block = slices_[wanted_.back()].block,
+                       .block = next.block,
                        .length = 0,
-                       .unit = wanted_.back()});
+                       .unit = next.unit,
+                       .slice = next.slice});
     }
     const std::optional<SpillBuffers::Block> read = reader.find(asked);
     if (!read) return FromDisk::kWaiting;
-    if (!read->offset) return FromDisk::kFailed;
-    Slice& slice = slices_[asked.front().unit];
-    copy_bytes(buffers.bytes_at({*read->offset + slice.offset, slice.length}),
-               tools_.store.room_of(*room_).subspan(slice.place));
-    land(slice);
+    const wire::Grant& first = asked.front();
+    if (!read->offset ||
+        !copy_slice(slices_[first.unit], buffers.tied(*read, first.slice.block_length))) {
+      return FromDisk::kFailed;
+    }
     reader.advance();
     asked.pop_front();
   }

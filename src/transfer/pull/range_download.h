@@ -56,6 +56,7 @@ class RangeDownload final : private Want {
   void on_piece(const Landed& piece) override;
 
   void want_the_missing();
+  bool copy_slice(Slice& slice, const TiedBlock& block);
   void land(Slice& slice);
   void give_up_holder(wire::Holds holds, Time asked);
 
