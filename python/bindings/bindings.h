@@ -56,6 +56,7 @@ void bind_store(nb::module_& module);
 void bind_datasets(nb::module_& module);
 void bind_jobs(nb::module_& module);
 void bind_shuffles(nb::module_& module);
+void bind_endings(nb::module_& module);
 void bind_event_loop(nb::module_& module);
 
 // These raise TypeError for anything else.

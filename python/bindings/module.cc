@@ -60,6 +60,7 @@ NB_MODULE(_native, module) {
       "The bytes that the machine and the cgroups of this process have left.");
   bind_pidfds(module);
   bind_errors(module);
+  bind_endings(module);
   bind_ref(module);
   bind_memory(module);
   bind_scope(module);

@@ -119,6 +119,25 @@ def there(cluster):
 
 
 @pytest.fixture
+def closes_connections(monkeypatch):
+    """Those of fsspec, which keeps its filesystems for good."""
+    connect = plasmid.connect
+    with contextlib.ExitStack() as stores:
+        monkeypatch.setattr(plasmid, "connect", lambda path: stores.enter_context(connect(path)))
+        yield
+
+
+@pytest.fixture
+def fs(closes_connections, cluster, here, monkeypatch):
+    """fsspec's plasmid://, on a node that has none of the objects of the job "cohort"."""
+    import fsspec
+
+    monkeypatch.setenv("PLASMID_SOCKET", cluster.nodes[1].socket)
+    here.job("cohort", copies=1)
+    return fsspec.filesystem("plasmid")
+
+
+@pytest.fixture
 def start_worker():
     """Runs a script in a Python process of its own, with pipes for its three streams."""
     with contextlib.ExitStack() as workers:

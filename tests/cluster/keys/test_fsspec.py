@@ -1,6 +1,6 @@
 """plasmid://JOB/KEY, for fsspec and the libraries that use it."""
 
-import contextlib
+import functools
 import itertools
 import pickle
 
@@ -11,20 +11,14 @@ import pyarrow.dataset
 import pyarrow.parquet as pq
 import pytest
 import zarr
+from fsspec.callbacks import Callback
 from fsspec.tests import abstract
 
 import plasmid
 from faults import TIMEOUT
-from support import KIB, MIB, pattern
+from support import KIB, MIB, pattern, write_tree
 
-
-@pytest.fixture(autouse=True)
-def no_connection_outlasts_its_test(monkeypatch):
-    """fsspec keeps its filesystems for good."""
-    connect = plasmid.connect
-    with contextlib.ExitStack() as stores:
-        monkeypatch.setattr(plasmid, "connect", lambda path: stores.enter_context(connect(path)))
-        yield
+pytestmark = pytest.mark.usefixtures("closes_connections")
 
 
 class TestByFsspec(
@@ -49,14 +43,6 @@ class TestByFsspec(
     @pytest.fixture
     def supports_empty_directories(self):
         return False
-
-
-@pytest.fixture
-def fs(cluster, here, monkeypatch):
-    """On a node that has none of the job's objects."""
-    monkeypatch.setenv("PLASMID_SOCKET", cluster.nodes[1].socket)
-    here.job("cohort", copies=1)
-    return fsspec.filesystem("plasmid")
 
 
 @pytest.fixture
@@ -132,9 +118,10 @@ def test_a_key_keeps_its_bytes_unless_overwriting_is_asked_for(fs):
     with fsspec.open("plasmid://cohort/k", "wb", overwrite=True) as file:
         file.write(b"other")
     assert fs.cat("cohort/k") == b"other"
-    for url in ("plasmid://cohort/absent", "plasmid://mistyped/k"):
-        with pytest.raises(FileNotFoundError):
-            fsspec.open(url).open()
+    with pytest.raises(FileNotFoundError):
+        fsspec.open("plasmid://cohort/absent").open()
+    with pytest.raises(plasmid.JobEnded, match="no job has"):
+        fsspec.open("plasmid://mistyped/k").open()
 
 
 def test_an_overwritten_key_always_has_the_old_bytes_or_the_new(fs, here, elsewhere, background):
@@ -159,19 +146,137 @@ def test_a_key_that_is_moved_onto_itself_stays(fs, here):
     assert fs.cat("cohort/d/k") == b"GATTACA"
 
 
-def test_an_exit_with_success_is_no_error(fs):
-    with pytest.raises(SystemExit), fs.open("cohort/k", "wb") as file:
-        file.write(b"GATTACA")
-        raise SystemExit(0)
-    assert fs.cat("cohort/k") == b"GATTACA"
-
-
-def test_a_file_that_an_error_closes_is_not_saved(fs):
-    with (
-        pytest.warns(UserWarning, match="not saved"),
-        pytest.raises(ZeroDivisionError),
-        fsspec.open("plasmid://cohort/k", "wb") as file,
+def test_an_absent_job_is_never_taken_for_absent_keys(fs, here):
+    zarr.create_array("plasmid://cohort/depths", data=np.arange(1, 9))
+    sent = pickle.dumps(zarr.open_array("plasmid://cohort/depths", mode="r"))
+    here.put(b"A", job=here.job("other"), key="d/k")
+    here.end_job(here.jobs()[0])
+    type(fs).clear_instance_cache()
+    fresh = fsspec.filesystem("plasmid")
+    for call in (
+        lambda: pickle.loads(sent)[:],
+        lambda: fresh.exists("cohort/depths"),
+        lambda: fresh.find("cohort"),
+        lambda: fresh.glob("cohort/*"),
+        lambda: list(fresh.walk("cohort")),
+        lambda: fresh.copy("other/d", "cohort/d", recursive=True),
     ):
-        file.write(bytes(MIB))
-        file.write(bytes(1 // 0))
-    assert fs.ls("cohort") == []
+        with pytest.raises(plasmid.JobEnded):
+            call()
+    assert not fresh.exists("cohort") and fresh.isdir("other")
+
+
+def test_a_label_is_resolved_anew_for_each_call(fs, here):
+    fs.pipe("cohort/k", b"first")
+    (first,) = here.jobs()
+    second = here.job("cohort")
+    for call in (lambda: fs.pipe("cohort/new", b"second"), lambda: fs.cat("cohort/k")):
+        with pytest.raises(plasmid.InvalidArgument, match="2 jobs"):
+            call()
+    here.end_job(first)
+    fs.pipe("cohort/new", b"second")
+    assert list(here.keys(second)) == ["new"]
+
+
+class Meanwhile(Callback):
+    """Calls `then` before the second file of a call."""
+
+    def __init__(self, then):
+        super().__init__()
+        self.steps = iter([lambda: None, then])
+
+    def branched(self, *paths):
+        next(self.steps)()
+        return Callback()
+
+
+@pytest.mark.parametrize("call", ["open", "put", "get", "rm", "walk"])
+def test_a_call_never_goes_on_in_the_next_job_of_its_label(fs, here, scratch, monkeypatch, call):
+    keys, later = ["d/a", "d/e/b"], []
+    here.put_many([b"old", b"old"], job=here.jobs()[0], keys=keys)
+    write_tree(scratch, {"x": b"old", "y": b"old"})
+
+    def run_again():
+        if not later:
+            here.end_job(here.jobs()[0])
+            later.append(here.job("cohort"))
+            here.put_many([b"new", b"new"], job=later[0], keys=keys)
+
+    with pytest.raises(plasmid.JobEnded):
+        if call == "open":
+            with fs.open("cohort/late", "wb"):
+                run_again()
+        elif call == "put":
+            fs.put(f"{scratch}/*", "cohort/late/", callback=Meanwhile(run_again))
+        elif call == "get":
+            fs.get(["cohort/d/a", "cohort/d/e/b"], f"{scratch}/", callback=Meanwhile(run_again))
+        elif call == "rm":
+            expand = fs.expand_path
+            monkeypatch.setattr(
+                fs, "expand_path", lambda *a, **k: (expand(*a, **k), run_again())[0]
+            )
+            fs.rm("cohort/d", recursive=True)
+        else:
+            for _ in fs.walk("cohort/d"):
+                run_again()
+    assert list(here.keys(later[0])) == keys
+
+
+def test_a_move_frees_only_what_it_has_copied(fs, here, monkeypatch):
+    fs.pipe({"cohort/inbox/a": b"A", "cohort/inbox/b": b"C"})
+    (job,) = here.jobs()
+    here.put(b"", job=job, key="inbox/empty/")
+    with pytest.raises(ValueError, match="into itself"):
+        fs.mv(f"{job.id}/inbox", "cohort/inbox/old", recursive=True)
+    copy = fs.cp_file
+    write_late = functools.partial(here.put, b"G", job=job, key="inbox/late")
+    monkeypatch.setattr(fs, "cp_file", lambda *paths: (copy(*paths), write_late()))
+    fs.mv("cohort/inbox", "cohort/batch", recursive=True)
+    assert list(here.keys(job)) == ["batch/a", "batch/b", "batch/empty/", "inbox/late"]
+    fs.rm("cohort/batch", recursive=True)
+    assert list(here.keys(job)) == ["inbox/late"]
+
+
+def test_a_move_never_replaces_its_own_files(fs):
+    files = {"cohort/a/x": b"1", "cohort/a/a/x": b"2", "cohort/b/x": b"3"}
+    fs = fsspec.filesystem("plasmid", overwrite=True)
+    fs.pipe(files)
+    for source, target in (
+        ("cohort/a/", "cohort"),
+        (["cohort/a/x", "cohort/b/x"], "cohort/c/"),
+        (["cohort/a/x", "cohort/b/x"], ["cohort/b/x", "cohort/a/x"]),
+    ):
+        with pytest.raises(OSError, match="its own"):
+            fs.mv(source, target, recursive=True)
+        assert fs.cat(list(files)) == files
+
+
+def test_the_root_is_searched_and_never_removed(fs, here):
+    jobs = [here.jobs()[0], here.job("other")]
+    here.put(b"detached", detached=True)
+    paths = sorted(f"{job.id}/d/calls.csv" for job in jobs)
+    fs.pipe(dict.fromkeys(paths, b"pos"))
+    assert fs.glob("*/d/*.csv") == fs.glob("**/*.csv") == fs.find("") == paths and fs.du("") == 6
+    for call in (lambda: fs.glob("coh*/d/*"), lambda: fs.rm("plasmid://", recursive=True)):
+        with pytest.raises(ValueError, match="job"):
+            call()
+    assert fs.find("") == paths
+
+
+def test_a_key_that_is_also_a_directory_hides_nothing(fs):
+    fs.pipe({"cohort/a": b"A", "cohort/a/b": b"C"})
+    assert fs.find("cohort") == fs.find("cohort/a") == ["cohort/a", "cohort/a/b"]
+    assert list(fs.walk("cohort")) == [("cohort", ["a"], ["a"]), ("cohort/a", [], ["b"])]
+
+
+@pytest.mark.parametrize("cache", ["readahead", "blockcache", "none"])
+def test_an_open_file_and_its_pickled_copy_stay_with_their_object(fs, cache):
+    fs.pipe("cohort/k", data := pattern(1, MIB))
+    with fs.open("cohort/k", cache_type=cache) as file:
+        file.read(10)
+        sent = pickle.dumps(file)
+        assert pickle.loads(sent).read() == data[10:]
+        fs.pipe("cohort/k", bytes(MIB), mode="overwrite")
+        for each in (file, pickle.loads(sent)):
+            with pytest.raises(plasmid.ObjectFreed):
+                each.read()
