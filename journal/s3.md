@@ -20,7 +20,7 @@ Replies are parsed by Boost's property tree, which the build already has.
 - A bucket is one more `DatasetSource`, beside a directory. So ranges land straight in the node's files, with no disk between.
 - Each range names the listed ETag in `If-Match`, and its answer's ETag and range are compared too, since a server may ignore either header. A second listing shows that the objects were all there together.
 - Sixteen connections move ranges and parts of 16 MiB. A reply of 200 whose body is an error counts as that error.
-- The body is not signed or summed. libsodium's SHA-256 has no use of the processor's instructions for it, and would be the bottleneck. That was not measured.
+- Each body that is sent has its MD5: see [below](#checksums).
 
 ## The numbers
 Against SeaweedFS 4.18 on loopback, with rclone 1.73's defaults. Server, node and client shared three cores of a machine at a load average of over 50. Three interleaved runs, in seconds. rclone wrote to tmpfs, and every copy was compared.
@@ -34,6 +34,9 @@ Against SeaweedFS 4.18 on loopback, with rclone 1.73's defaults. Server, node an
 
 The aim was 0.8 of rclone's rate. A large download has 0.79 to 0.95 of it, with Python's start and the node's hash included. The uploads are not a fair race: rclone sums each part with MD5, and uses four connections.
 SeaweedFS also checked the signatures of keys with spaces, `+`, `%` and a new line, and served HTTPS. The faults were tried only against moto.
+
+## Checksums
+Uploads had none at first, so Object Lock refused them, and a damaged pack could replace a good save. A signed SHA-256 does not satisfy Object Lock. CRC32C is cheaper, but older servers ignore it, and a multipart upload must declare it in three places. Every server checks `Content-MD5`, and Boost has the hash.
 
 ## Snapshots of buckets and of keys
 A snapshot of a bucket is a path's dataset whose key is a digest of the listing. So the keeper, the swarm and eviction needed no change, and the node still knows nothing of S3. A job's keys are read through the same three calls as a bucket, with the ref for an ETag.

@@ -3,52 +3,41 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <boost/property_tree/xml_parser.hpp>
 #include <charconv>
-#include <cstring>
-#include <deque>
 #include <iomanip>
 #include <sstream>
 #include <thread>
 
 #include "base/units.h"
 #include "os/process.h"
+#include "os/wall_clock.h"
+#include "s3/answers.h"
 #include "s3/signature.h"
 
 namespace plasmid::s3 {
 namespace {
 
-using Xml = boost::property_tree::ptree;
-
 constexpr std::size_t kConnections = 16;
-constexpr std::uint64_t kRangeBytes = 16 * kMiB;  // A part must have 5 MiB, but for the last.
-constexpr std::uint64_t kMostParts = 10'000;
+constexpr std::uint64_t kRangeBytes = 16 * kMiB;
+constexpr std::int64_t kSecondNs = 1'000'000'000;
+constexpr const char* kHttpTime = "%a, %d %b %Y %H:%M:%S";
 constexpr Duration kFirstPause = std::chrono::milliseconds(100);
 constexpr Duration kLongestPause = std::chrono::seconds(20);
 
-// Empty if it is no XML.
-Xml xml_of(const Response& response) {
-  Xml tree;
-  try {
-    std::istringstream text(response.body);
-    read_xml(text, tree);
-  } catch (const boost::property_tree::xml_parser_error&) {
-    tree.clear();
-  }
-  return tree;
-}
-
-// The end of a multipart upload can fail after its status of 200 has been sent.
-bool is_success(const Response& response) {
-  return response.status / 100 == 2 && (response.body.find("<Error>") == std::string::npos ||
-                                        xml_of(response).count("Error") == 0);
-}
-
+// A success that makes no sense has been cut off, or has failed after its status was sent.
 bool may_pass(const Response& response) {
   if (response.status == 0) return !response.is_hopeless;
-  const std::string code = xml_of(response).get("Error.Code", "");
-  return (response.status >= 500 && response.status != 501) || response.status == 429 ||
-         code == "RequestTimeout" || code == "InternalError" || code == "SlowDown";
+  const std::string code = error_code_of(response);
+  return (response.status >= 500 && response.status != 501) || response.status / 100 == 2 ||
+         response.status == 408 || response.status == 429 || code == "RequestTimeout" ||
+         code == "InternalError" || code == "SlowDown" || code == "OperationAborted" ||
+         code == "ConditionalRequestConflict" || code == "BadDigest";
+}
+
+// A gateway that has no hash of an object gives an empty or a constant one.
+bool tells_versions_apart(std::string_view etag) {
+  const std::string_view hash = etag.substr(0, etag.find('-'));
+  return hash.size() >= 32 && hash.find_first_not_of('0') != std::string_view::npos;
 }
 
 // A listing has a space as "+".
@@ -70,17 +59,26 @@ std::int64_t nanoseconds_of(const std::string& text, const char* format) {
   std::istringstream fields(text);
   fields.imbue(std::locale::classic());
   fields >> std::get_time(&parts, format);
-  return fields ? std::clamp<std::int64_t>(timegm(&parts), 0, 9'000'000'000) * 1'000'000'000 : 0;
+  if (!fields) return 0;
+  std::int64_t time = std::clamp<std::int64_t>(timegm(&parts), 0, 9'000'000'000) * kSecondNs;
+  if (fields.get() != '.') return time;
+  for (std::int64_t unit = kSecondNs / 10; std::isdigit(fields.peek()) != 0; unit /= 10)
+    time += (fields.get() - '0') * unit;
+  return time;
+}
+
+// If only its time tells versions apart, the server's clock must first move on from that.
+Object with_settling(Object object, const Response& response) {
+  if (tells_versions_apart(object.etag)) return object;
+  const std::int64_t date = nanoseconds_of(response.header("date"), kHttpTime);
+  const std::int64_t age = (date != 0 ? date : os::wall_clock_ns()) - object.modified_ns;
+  const std::int64_t tick = object.modified_ns % kSecondNs == 0 ? kSecondNs : kSecondNs / 50;
+  if (age < tick) object.settles_at = os::now() + Duration(tick);
+  return object;
 }
 
 std::string_view unquoted(std::string_view etag) {
   return etag.size() > 1 && etag.front() == '"' ? etag.substr(1, etag.size() - 2) : etag;
-}
-
-Request with_body(const char* method, const std::string& body) {
-  return {.method = method, .size = body.size(), .read = [&](std::uint64_t at, MutableBytes room) {
-            return std::memcpy(room.data(), &body[at], room.size()) != nullptr;
-          }};
 }
 
 }  // namespace
@@ -111,7 +109,8 @@ Response Bucket::attempt(const std::string& key, const Query& query, Request req
     target.query += fmt::format("{}{}={}", target.query.empty() ? "" : "&", name, escape(value));
   }
   request.url = origin + target.path + (query.empty() ? "" : "?") + target.query;
-  std::ranges::move(sign(target, settings, std::time(nullptr)),
+  if (request.is_exclusive && has_conditions_) request.headers.emplace_back("if-none-match: *");
+  std::ranges::move(sign(target, settings, std::time(nullptr), request.signed_headers),
                     std::back_inserter(request.headers));
   // A write that is cut off may yet take effect, after it has been undone. So only the caller's own
   // wish ends one, and not another's failure.
@@ -133,7 +132,16 @@ Result<Response> Bucket::call(const std::string& key, const Query& query, Reques
   Duration pause = kFirstPause;
   for (int made = 1;; ++made, pause = std::min(2 * pause, kLongestPause)) {
     Response response = attempt(key, query, request);
-    if (is_success(response) || response.status == 404 || response.status == 412) return response;
+    if (request.is_exclusive &&
+        (response.status == 501 || error_code_of(response) == "NotImplemented")) {
+      has_conditions_ = request.is_exclusive = false;
+      response = attempt(key, query, request);
+    }
+    if (is_success(response) && request.needs != nullptr && !has_field(response, request.needs)) {
+      response.why_broken = "the server's answer is cut off, or makes no sense";
+    } else if (is_success(response) || response.status == 404 || response.status == 412) {
+      return response;
+    }
     if (made >= attempts || !may_pass(response)) return fail(error_of(key, response));
     // At random, so that a crowd that was told to slow down does not come back together.
     const Time until = os::now() + (pause / 256 * (128 + (os::unpredictable<std::uint8_t>() / 2)));
@@ -153,10 +161,9 @@ Result<Response> Bucket::expect_success(const std::string& key, const Query& que
 
 // The rest of the server's answer may repeat the request, with its token.
 Error Bucket::error_of(const std::string& key, const Response& response) const {
-  const Xml said = xml_of(response);
   std::string why = response.why_broken;
   if (why.empty()) {
-    why = fmt::format("the server says {} {}", response.status, said.get("Error.Code", ""));
+    why = fmt::format("the server says {} {}", response.status, error_code_of(response));
     if (why.ends_with(' ')) why.pop_back();
   }
   if (response.status == 403) {
@@ -177,22 +184,35 @@ Result<> Bucket::in_parallel(std::size_t count, const std::function<Result<>(std
   return first;
 }
 
+// A proxy may leave out the length, and a gateway may answer for a directory as for an empty
+// object. A listing knows better, and has finer times too, but the caller may have no right to one.
 Result<std::optional<Object>> Bucket::find(const std::string& key) {
   const Result<Response> response = call(key, {}, {.method = "HEAD"});
   if (!response) return fail(response.error());
   if (!is_success(*response)) return std::nullopt;
-  return Object{key, std::strtoull(response->header("content-length").c_str(), nullptr, 10),
-                nanoseconds_of(response->header("last-modified"), "%a, %d %b %Y %H:%M:%S"),
-                std::string(unquoted(response->header("etag")))};
+  const std::string length = response->header("content-length");
+  const Object said = with_settling({key, std::strtoull(length.c_str(), nullptr, 10),
+                                     nanoseconds_of(response->header("last-modified"), kHttpTime),
+                                     std::string(unquoted(response->header("etag")))},
+                                    *response);
+  if (said.size > 0 && tells_versions_apart(said.etag)) return said;
+  std::optional<Object> listed;
+  int others = 0;  // Not every server sorts its listings.
+  const Result<> done = list(key, [&](Object object) {
+    if (object.key == key) listed = std::move(object);
+    return !listed && ++others < 1000;
+  });
+  if (done) return listed || said.size == 0 ? listed : said;
+  if (!length.empty() && done.error().code == ErrorCode::kInvalidArgument) return said;
+  return fail(done.error());
 }
 
 Result<> Bucket::list(const std::string& prefix, const std::function<bool(Object)>& take) {
   Query query{{"list-type", "2"}, {"encoding-type", "url"}, {"prefix", prefix}};
   while (true) {
-    const Result<Response> response = expect_success("", query, {});
+    const Result<Response> response = expect_success("", query, {.needs = ""});
     if (!response) return fail(response.error());
-    const Xml whole = xml_of(*response);
-    const Xml page = whole.get_child("ListBucketResult", {});
+    const Xml page = fields_of(*response);
     const bool is_escaped = page.get("EncodingType", "") == "url";
     const std::string next = page.get("NextContinuationToken", "");
     const std::string is_truncated = page.get("IsTruncated", "");
@@ -206,7 +226,7 @@ Result<> Bucket::list(const std::string& prefix, const std::function<bool(Object
                     std::string(unquoted(entry.get("ETag", "")))};
       is_sound = is_sound && object.key.starts_with(prefix) && object.size != UINT64_MAX &&
                  object.etag.find_first_of("\r\n") == std::string::npos;
-      if (is_sound && !take(std::move(object))) return {};
+      if (is_sound && !take(with_settling(std::move(object), *response))) return {};
     }
     if (!is_sound)
       return fail(error_of(prefix, {0, "the server's listing is not sound", true, {}, {}}));
@@ -222,8 +242,8 @@ Result<bool> Bucket::download_range(const Object& object, Extent range, const Si
   Result<> taken;
   std::uint64_t reached = 0;
   std::uint64_t furthest = 0;
-  Request request{
-      .headers = {"range: bytes=" + span, fmt::format("if-match: \"{}\"", object.etag)}};
+  Request request{.headers = {"range: bytes=" + span}};
+  if (!object.etag.empty()) request.headers.push_back(fmt::format("if-match: \"{}\"", object.etag));
   request.take = [&](const Response& response, std::uint64_t offset, Bytes bytes) {
     has_changed = offset == 0 && unquoted(response.header("etag")) != object.etag;
     reached = offset + bytes.size();
@@ -247,6 +267,7 @@ Result<bool> Bucket::download(std::span<const Object> objects,
                               const std::function<Sink(std::size_t)>& open) {
   std::vector<std::pair<std::size_t, Extent>> ranges;
   for (std::size_t i = 0; i < objects.size(); ++i) {
+    std::this_thread::sleep_for(objects[i].settles_at - os::now());
     for (std::uint64_t at = 0; at < objects[i].size; at += kRangeBytes) {
       ranges.emplace_back(i, Extent{at, std::min(kRangeBytes, objects[i].size - at)});
     }
@@ -263,93 +284,10 @@ Result<bool> Bucket::download(std::span<const Object> objects,
   return done.map([] { return true; });
 }
 
-struct Bucket::Multipart {
-  explicit Multipart(std::uint64_t size)
-      : part_bytes(std::max(kRangeBytes, (size + kMostParts - 1) / kMostParts)),
-        etags(std::max<std::uint64_t>(1, (size + part_bytes - 1) / part_bytes)),
-        parts_left(etags.size()) {}
-
-  std::uint64_t part_bytes;
-  std::vector<std::string> etags;
-  std::atomic<std::size_t> parts_left;
-  std::string id;  // Empty for an object of one part, and once it is complete.
-  bool was_begun = false;
-};
-
-Result<> Bucket::upload_part(const Upload& upload, Multipart& state, std::size_t part) {
-  const std::uint64_t start = part * state.part_bytes;
-  Result<> read;
-  std::uint64_t furthest = 0;
-  Request request{.method = "PUT", .size = std::min(state.part_bytes, upload.size - start)};
-  request.read = [&](std::uint64_t offset, MutableBytes room) {
-    const std::uint64_t before = std::exchange(furthest, std::max(furthest, offset + room.size()));
-    read = upload.read(start + offset, room).and_then([&] { return step_(furthest - before); });
-    return read.has_value();
-  };
-  Query query;
-  if (!state.id.empty()) query = {{"partNumber", std::to_string(part + 1)}, {"uploadId", state.id}};
-  if (part == 0) state.was_begun = true;
-  const Result<Response> response = expect_success(upload.key, query, std::move(request));
-  if (!read) return read;
-  if (!response) return fail(response.error());
-  state.etags[part] = response->header("etag");
-  return query.empty() || --state.parts_left > 0 ? Result<>() : complete(upload, state);
-}
-
-Result<> Bucket::complete(const Upload& upload, Multipart& state) {
-  std::string body = "<CompleteMultipartUpload>";
-  for (std::size_t part = 0; part < state.etags.size(); ++part) {
-    body += fmt::format("<Part><PartNumber>{}</PartNumber><ETag>{}</ETag></Part>", part + 1,
-                        state.etags[part]);
-  }
-  body += "</CompleteMultipartUpload>";
-  const auto response =
-      expect_success(upload.key, {{"uploadId", state.id}}, with_body("POST", body));
-  if (!response) return fail(response.error());
-  if (xml_of(*response).count("CompleteMultipartUploadResult") == 0) {
-    return fail(error_of(upload.key, {0, "the server did not confirm the upload", true, {}, {}}));
-  }
-  state.id.clear();
-  return {};
-}
-
 Result<> Bucket::remove(std::span<const std::string> keys) {
   return in_parallel(keys.size(), [&](std::size_t i) {
     return call(keys[i], {}, {.method = "DELETE"}).map([](const Response&) {});
   });
-}
-
-Result<> Bucket::upload(std::span<const Upload> uploads) {
-  std::deque<Multipart> states;
-  std::vector<std::pair<std::size_t, std::size_t>> parts;
-  for (std::size_t i = 0; i < uploads.size(); ++i) {
-    const std::size_t count = states.emplace_back(uploads[i].size).etags.size();
-    for (std::size_t part = 0; part < count; ++part) parts.emplace_back(i, part);
-  }
-  const auto begin = [&](std::size_t i) -> Result<> {
-    if (states[i].etags.size() == 1) return {};
-    const auto response = expect_success(uploads[i].key, {{"uploads", ""}}, {.method = "POST"});
-    if (!response) return fail(response.error());
-    states[i].id = xml_of(*response).get("InitiateMultipartUploadResult.UploadId", "");
-    if (!states[i].id.empty()) return {};
-    return fail(error_of(uploads[i].key, {0, "the server began no upload", true, {}, {}}));
-  };
-  Result<> done = in_parallel(uploads.size(), begin).and_then([&] {
-    return in_parallel(parts.size(), [&](std::size_t i) {
-      return upload_part(uploads[parts[i].first], states[parts[i].first], parts[i].second);
-    });
-  });
-  if (done) return done;
-  is_cleaning_up_ = true;
-  const Result<> undone = in_parallel(uploads.size(), [&](std::size_t i) -> Result<> {
-    const bool is_open = !states[i].id.empty();
-    if (!is_open && (uploads.size() == 1 || !states[i].was_begun)) return {};
-    const Query query = is_open ? Query{{"uploadId", states[i].id}} : Query{};
-    return call(uploads[i].key, query, {.method = "DELETE"}).map([](const Response&) {});
-  });
-  is_cleaning_up_ = false;
-  if (!undone) done.error().message += "; a part of the upload may be left in the bucket";
-  return done;
 }
 
 }  // namespace plasmid::s3

@@ -6,6 +6,7 @@
 #include <optional>
 #include <span>
 
+#include "base/time.h"
 #include "s3/http.h"
 #include "s3/settings.h"
 
@@ -16,8 +17,12 @@ struct Object {
   std::uint64_t size = 0;
   std::int64_t modified_ns = 0;
   std::string etag;
+  Time settles_at{};  // Until then it could be replaced with no change to the fields above.
 
-  bool operator==(const Object&) const = default;
+  bool operator==(const Object& other) const {
+    return std::tie(key, size, modified_ns, etag) ==
+           std::tie(other.key, other.size, other.modified_ns, other.etag);
+  }
 };
 
 // An object that is to be written. `read` may be called from any thread, and again after a retry.
@@ -59,14 +64,16 @@ class Bucket final : public Readable {
   Result<bool> download(std::span<const Object> objects,
                         const std::function<Sink(std::size_t)>& open) override;
 
-  // Each object appears whole or not at all. After a failure, unfinished uploads are aborted, and
-  // if there are several, those that were finished are deleted.
-  Result<> upload(std::span<const Upload> uploads);
+  // The object appears whole or not at all, in place of any other.
+  Result<> upload(const Upload& upload);
+  // Succeeds only if these are then all that is under the prefix. Otherwise it removes those that
+  // it has written itself, and no others.
+  Result<> upload_directory(const std::string& prefix, std::span<const Upload> uploads);
   Result<> remove(std::span<const std::string> keys);
 
  private:
   using Query = std::map<std::string, std::string>;
-  struct Multipart;
+  class Uploader;
 
   // Its error says what the server said. A success, 404 and 412 are answers, and no errors.
   Result<Response> call(const std::string& key, const Query& query, Request request);
@@ -74,8 +81,6 @@ class Bucket final : public Readable {
   Result<Response> expect_success(const std::string& key, const Query& query, Request request);
   Error error_of(const std::string& key, const Response& response) const;
   Result<bool> download_range(const Object& object, Extent range, const Sink& take);
-  Result<> upload_part(const Upload& upload, Multipart& state, std::size_t part);
-  Result<> complete(const Upload& upload, Multipart& state);
   // Stops at the first error.
   Result<> in_parallel(std::size_t count, const std::function<Result<>(std::size_t)>& act);
   bool goes_on() const { return is_cleaning_up_ || (!has_failed_ && step_(0)); }
@@ -87,6 +92,7 @@ class Bucket final : public Readable {
   const Step step_;
   std::atomic<bool> has_failed_ = false;
   std::atomic<bool> is_cleaning_up_ = false;
+  std::atomic<bool> has_conditions_ = true;  // The server has not refused a conditional write.
 };
 
 }  // namespace plasmid::s3

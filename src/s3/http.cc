@@ -9,13 +9,14 @@
 #include <boost/algorithm/string/trim.hpp>
 
 #include "base/units.h"
+#include "os/process.h"
 
 namespace plasmid::s3 {
 namespace {
 
 constexpr std::size_t kLongestBody = 16 * kMiB;  // A page of a listing has about 3 MiB at most.
 constexpr long kSecondsToConnect = 10;
-constexpr long kSecondsOfSilence = 60;
+constexpr Duration kLongestSilence = std::chrono::seconds(60);
 
 struct Curl {
   template <class Function>
@@ -72,15 +73,22 @@ struct Exchange {
     return is_read ? size : CURL_READFUNC_ABORT;
   }
 
-  static int on_progress(Exchange* own, curl_off_t /*unused*/, curl_off_t /*unused*/,
-                         curl_off_t /*unused*/, curl_off_t /*unused*/) {
-    return !own->request.goes_on || own->request.goes_on() ? 0 : 1;
+  // libcurl's own limit is on the rate, but a server that is at work may send only a few spaces.
+  static int on_progress(Exchange* own, curl_off_t /*unused*/, curl_off_t down,
+                         curl_off_t /*unused*/, curl_off_t up) {
+    const Time now = os::now();
+    if (std::exchange(own->moved, down + up) != down + up) own->moved_at = now;
+    own->is_silent = now - own->moved_at > kLongestSilence;
+    return !own->is_silent && (!own->request.goes_on || own->request.goes_on()) ? 0 : 1;
   }
 
   const Request& request;
   Response response{};
   std::uint64_t taken = 0;
   std::uint64_t sent = 0;
+  curl_off_t moved = 0;
+  Time moved_at = os::now();
+  bool is_silent = false;
 };
 
 }  // namespace
@@ -120,8 +128,6 @@ Response Connection::send(const Request& request) {
   set(CURLOPT_BUFFERSIZE, static_cast<long>(512 * kKiB));
   set(CURLOPT_UPLOAD_BUFFERSIZE, static_cast<long>(512 * kKiB));
   set(CURLOPT_CONNECTTIMEOUT, kSecondsToConnect);
-  set(CURLOPT_LOW_SPEED_LIMIT, 1L);
-  set(CURLOPT_LOW_SPEED_TIME, kSecondsOfSilence);
   set(CURLOPT_ERRORBUFFER, why.data());
   if (!ca_bundle_.empty()) set(CURLOPT_CAINFO, ca_bundle_.c_str());
   set(CURLOPT_HEADERFUNCTION, &Exchange::on_header);
@@ -139,7 +145,8 @@ Response Connection::send(const Request& request) {
                                  CURLE_PEER_FAILED_VERIFICATION, CURLE_SSL_CACERT_BADFILE};
   Response broken;
   broken.why_broken = why.front() != '\0' ? why.data() : curl().explain(code);
-  broken.is_hopeless = std::ranges::count(kHopeless, code) > 0;
+  broken.is_hopeless = !exchange.is_silent && std::ranges::count(kHopeless, code) > 0;
+  if (exchange.is_silent) broken.why_broken = "the server has been silent for a minute";
   return broken;
 }
 

@@ -33,6 +33,11 @@ struct Request {
   // If it is given, it gets the body of a success in place of Response::body, or ends the exchange.
   std::function<bool(const Response& so_far, std::uint64_t offset, Bytes)> take{};
   std::function<bool()> goes_on{};  // Is asked at least once a second.
+
+  // The rest is for the Bucket.
+  std::vector<std::string> signed_headers{};  // As "name:value", in lower case.
+  bool is_exclusive = false;                  // It must replace no object.
+  const char* needs = nullptr;  // A sound answer has this field, or if that is empty, any.
 };
 
 // It is kept open from one request to the next. Redirections are not followed.

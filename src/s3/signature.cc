@@ -5,6 +5,7 @@
 #include <sodium/crypto_auth_hmacsha256.h>
 #include <sodium/crypto_hash_sha256.h>
 
+#include <algorithm>
 #include <array>
 
 namespace plasmid::s3 {
@@ -41,15 +42,17 @@ std::string escape(std::string_view text, std::string_view spared) {
   return escaped;
 }
 
-std::vector<std::string> sign(const Target& target, const Settings& settings, std::time_t now) {
-  if (settings.key_id.empty()) return {};
+std::vector<std::string> sign(const Target& target, const Settings& settings, std::time_t now,
+                              std::vector<std::string> headers) {
+  if (settings.key_id.empty()) return headers;
   constexpr std::string_view kPayload = "UNSIGNED-PAYLOAD";
   const std::string moment = fmt::format("{:%Y%m%dT%H%M%SZ}", fmt::gmtime(now));
   const std::string day = moment.substr(0, moment.find('T'));
-  std::vector<std::string> headers{"host:" + target.host,
-                                   fmt::format("x-amz-content-sha256:{}", kPayload),
-                                   "x-amz-date:" + moment};
+  headers.insert(headers.end(),
+                 {"host:" + target.host, fmt::format("x-amz-content-sha256:{}", kPayload),
+                  "x-amz-date:" + moment});
   if (!settings.token.empty()) headers.push_back("x-amz-security-token:" + settings.token);
+  std::ranges::sort(headers);
   std::string names;
   for (const std::string& header : headers) names += header.substr(0, header.find(':')) + ';';
   names.pop_back();

@@ -21,7 +21,9 @@ struct Target {
   std::string query;  // and this is sorted, with a "=" after each name.
 };
 
-// The headers that say who asks. They do not cover the body, which only TLS protects.
-std::vector<std::string> sign(const Target& target, const Settings& settings, std::time_t now);
+// Adds those that say who asks to the `headers`, which they then cover. Each is "name:value", with
+// its name in lower case.
+std::vector<std::string> sign(const Target& target, const Settings& settings, std::time_t now,
+                              std::vector<std::string> headers);
 
 }  // namespace plasmid::s3

@@ -63,6 +63,12 @@ bool is_bucket_url(std::string_view text) {
   return s3::is_url(text) || text.starts_with(kKeyScheme);
 }
 
+bool is_mistaken_url(std::string_view path) {
+  const std::string_view scheme = path.substr(0, path.find(":/"));
+  const auto is_of_scheme = [](unsigned char letter) { return std::isalnum(letter) != 0; };
+  return !scheme.empty() && scheme != path && std::ranges::all_of(scheme, is_of_scheme);
+}
+
 Result<BucketSource> BucketSource::scan(Client& client, const std::string& url, std::uint64_t room,
                                         Deadline& deadline) {
   BucketSource source;
@@ -133,6 +139,7 @@ Result<std::vector<s3::Object>> BucketSource::list(s3::Readable& bucket) const {
   const auto add = [&](s3::Object object) {
     room += wire::Manifest::room_for({.name = {}, .size = std::min(object.size, room_)});
     objects.push_back(std::move(object));
+    *has_listed_ = true;
     return room <= room_;
   };
   if (prefix != url_.key) {
@@ -255,15 +262,8 @@ Result<> upload_put(const Dataset::State& put, const std::string& url, Deadline&
           if (!upload) return fail(upload.error());
           uploads.push_back(std::move(*upload));
         }
-        bool is_taken = false;
-        const auto note = [&](const s3::Object& object) {
-          return !(is_taken = object.key != prefix);
-        };
-        if (auto listed = top.ends_with('/') ? bucket.list(prefix, note) : Result<>(); !listed)
-          return listed;
-        if (is_taken)
-          return refuse(url, "it has objects under it, and a directory needs a new place");
-        return bucket.upload(uploads);
+        return top.ends_with('/') ? bucket.upload_directory(prefix, uploads)
+                                  : bucket.upload(uploads.front());
       });
 }
 
@@ -282,7 +282,7 @@ Result<> upload_bytes(std::span<const Bytes> parts, const std::string& url, Dead
                      [&](s3::Bucket& bucket, const std::string& key) -> Result<> {
                        if (as_prefix(key) == key)
                          return refuse(url, "an object has no name of its own: give a whole key");
-                       return bucket.upload(std::array{s3::Upload{key, starts.back(), read}});
+                       return bucket.upload({key, starts.back(), read});
                      });
 }
 

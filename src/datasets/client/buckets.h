@@ -12,6 +12,8 @@ namespace plasmid {
 
 // Whether it begins with s3:// or plasmid://.
 bool is_bucket_url(std::string_view text);
+// Whether a path begins with a scheme and ":/". Python's pathlib makes "s3:/lab" of "s3://lab".
+bool is_mistaken_url(std::string_view path);
 
 // An object as a file, or else all that is under its key and a slash, as a directory. Its bucket
 // may be a job.
@@ -26,6 +28,7 @@ class BucketSource final : public DatasetSource {
   const wire::Manifest& manifest() const override { return manifest_; }
   void set_label(std::string label) { manifest_.label = std::move(label); }
   Result<bool> copy_to(const Destination& destination, const Step& step) const override;
+  bool has_only_waited() const override { return !job_ && !has_listed_->exchange(false); }
 
  private:
   using Work = std::function<Result<>(s3::Readable&, const Step&)>;
@@ -47,6 +50,7 @@ class BucketSource final : public DatasetSource {
   std::vector<s3::Object> objects_;
   std::vector<std::uint32_t> entries_;  // Of each object.
   wire::Manifest manifest_;
+  std::unique_ptr<std::atomic<bool>> has_listed_ = std::make_unique<std::atomic<bool>>();
 };
 
 // Gives `work` the URL's bucket and key, on a thread that can always be interrupted. Of the

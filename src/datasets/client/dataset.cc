@@ -196,6 +196,7 @@ Result<> Dataset::copy_to(const std::string& path, const Wait& wait) const {
   if (!state_->given.empty()) return fail(ErrorCode::kInvalidArgument, "only a put is copied");
   Deadline deadline(wait);
   if (s3::is_url(path)) return upload_put(*state_, path, deadline);
+  if (is_mistaken_url(path)) return refuse(path, "a copy goes to a path, or to s3://BUCKET/KEY");
   return NodeTree(*state_).copy(path, NodeTree::Modes::kAsNew, deadline);
 }
 

@@ -81,6 +81,9 @@ class DatasetSource {
   // Writes the image's parts. False if the source has changed since its manifest was made, so that
   // the parts may be a mixture.
   virtual Result<bool> copy_to(const Destination& destination, const Step& step) const = 0;
+  // Whether the steps of no bytes since the last call have only asked if copy_to() may go on
+  // waiting.
+  virtual bool has_only_waited() const { return false; }
 
  protected:
   ~DatasetSource() = default;

@@ -219,7 +219,8 @@ class Opener {
     const SourceTree::Step step = [&](std::uint64_t bytes) -> Result<> {
       unreported += bytes;
       if (os::now() < next_report) return {};
-      call.send(wire::DatasetProgress{0, std::exchange(unreported, 0), 0});
+      if (!tree.has_only_waited() || unreported > 0)
+        call.send(wire::DatasetProgress{0, std::exchange(unreported, 0), 0});
       Result<> usable =
           session_->check_usable().and_then([this] { return check_deadline(deadline_, source_); });
       if (usable) next_report = os::now() + kBetweenReports;

@@ -1,0 +1,254 @@
+// Writes objects. Each carries its upload's random *mark*, by which the upload knows its own after
+// a lost answer, and when it cleans up.
+#include <fmt/format.h>
+#include <sodium/utils.h>
+
+#include <algorithm>
+#include <boost/uuid/detail/md5.hpp>
+#include <cstring>
+#include <deque>
+
+#include "base/units.h"
+#include "os/process.h"
+#include "s3/answers.h"
+#include "s3/bucket.h"
+
+namespace plasmid::s3 {
+namespace {
+
+constexpr std::uint64_t kLeastPartBytes = 16 * kMiB;  // S3 wants 5 MiB, but in the last.
+constexpr std::uint64_t kMostParts = 10'000;
+constexpr const char* kMarkHeader = "x-amz-meta-plasmid-upload";
+
+// Of S3's checksums, only this one is known to every server. With it a server refuses a body that
+// was damaged on its way, and a bucket with Object Lock demands one.
+Result<std::string> content_md5(const Upload& upload, Extent range, const Bucket::Step& step) {
+  boost::uuids::detail::md5 hash;
+  Buffer room(std::min<std::uint64_t>(range.length, 256 * kKiB));
+  for (std::uint64_t at = range.offset; at < range.end(); at += room.size()) {
+    room.resize(std::min<std::uint64_t>(room.size(), range.end() - at));
+    if (Result<> read = upload.read(at, room).and_then([&] { return step(0); }); !read)
+      return fail(read.error());
+    hash.process_bytes(room.data(), room.size());
+  }
+  boost::uuids::detail::md5::digest_type words{};  // Their width depends on Boost's version.
+  hash.get_digest(words);
+  std::vector<std::uint8_t> digest;
+  for (const auto word : words) {
+    for (std::size_t byte = sizeof word; byte-- > 0;)
+      digest.push_back(static_cast<std::uint8_t>(word >> (8 * byte)));
+  }
+  std::array<char, 32> text{};
+  return fmt::format("content-md5:{}",
+                     sodium_bin2base64(text.data(), text.size(), digest.data(), digest.size(),
+                                       sodium_base64_VARIANT_ORIGINAL));
+}
+
+// A gateway may list directories that were not written, or none that were.
+struct FileCount {
+  void add(const std::string& key, std::uint64_t size) {
+    files += key.ends_with('/') ? 0 : 1;
+    bytes += key.ends_with('/') ? 0 : size;
+  }
+  bool operator==(const FileCount&) const = default;
+
+  std::uint64_t files = 0;
+  std::uint64_t bytes = 0;
+};
+
+}  // namespace
+
+class Bucket::Uploader {
+ public:
+  // With a `directory`, no object is replaced.
+  Uploader(Bucket& bucket, std::span<const Upload> uploads, std::optional<std::string> directory)
+      : bucket_(bucket), directory_(std::move(directory)) {
+    for (const Upload& upload : uploads) states_.emplace_back(upload);
+  }
+
+  Result<> write(std::size_t first, std::size_t end);
+  tl::unexpected<Error> undo(Error why);
+  tl::unexpected<Error> taken() const {
+    return fail(
+        ErrorCode::kInvalidArgument,
+        fmt::format("s3://{}/{} has other objects under it, and a directory needs a new place",
+                    bucket_.name_, directory_.value_or("")));
+  }
+
+ private:
+  struct State {
+    explicit State(const Upload& of)
+        : upload(of),
+          part_bytes(std::max(kLeastPartBytes, (of.size + kMostParts - 1) / kMostParts)),
+          etags(std::max<std::uint64_t>(1, (of.size + part_bytes - 1) / part_bytes)),
+          parts_left(etags.size()) {}
+
+    const Upload& upload;
+    std::uint64_t part_bytes;
+    std::vector<std::string> etags;
+    std::atomic<std::size_t> parts_left;
+    std::string id;  // Empty for an object of one part, and once it is complete.
+    bool may_exist = false;
+    bool was_confirmed = false;
+  };
+
+  Result<> begin(State& state);
+  Result<> write_part(State& state, std::size_t part);
+  Result<> complete(State& state);
+  Result<Response> make_object(State& state, const Query& query, Request request);
+  Result<bool> is_own(const State& state);
+  Result<> undo(const State& state);
+  std::string mark_header() const { return fmt::format("{}:{}", kMarkHeader, mark_); }
+
+  Bucket& bucket_;
+  const std::optional<std::string> directory_;
+  const std::string mark_ = fmt::format("{:016x}", os::unpredictable<std::uint64_t>());
+  std::deque<State> states_;
+};
+
+Result<> Bucket::Uploader::begin(State& state) {
+  if (state.etags.size() == 1) return {};
+  return bucket_
+      .expect_success(state.upload.key, {{"uploads", ""}},
+                      {.method = "POST", .signed_headers = {mark_header()}, .needs = "UploadId"})
+      .map([&](const Response& response) { state.id = fields_of(response).get("UploadId", ""); });
+}
+
+Result<> Bucket::Uploader::write_part(State& state, std::size_t part) {
+  const Upload& upload = state.upload;
+  const std::uint64_t start = part * state.part_bytes;
+  Request request{.method = "PUT", .size = std::min(state.part_bytes, upload.size - start)};
+  const Result<std::string> md5 = content_md5(upload, {start, request.size}, bucket_.step_);
+  if (!md5) return fail(md5.error());
+  request.signed_headers.push_back(*md5);
+  Result<> read;
+  std::uint64_t furthest = 0;
+  request.read = [&](std::uint64_t offset, MutableBytes room) {
+    const std::uint64_t before = std::exchange(furthest, std::max(furthest, offset + room.size()));
+    read = upload.read(start + offset, room).and_then([&] {
+      return bucket_.step_(furthest - before);
+    });
+    return read.has_value();
+  };
+  const bool is_whole = state.etags.size() == 1;
+  if (is_whole) request.signed_headers.push_back(mark_header());
+  const Result<Response> response =
+      is_whole ? make_object(state, {}, std::move(request))
+               : bucket_.expect_success(
+                     upload.key, {{"partNumber", std::to_string(part + 1)}, {"uploadId", state.id}},
+                     std::move(request));
+  if (!read) return read;
+  if (!response) return fail(response.error());
+  state.etags[part] = response->header("etag");
+  return is_whole || --state.parts_left > 0 ? Result<>() : complete(state);
+}
+
+Result<> Bucket::Uploader::complete(State& state) {
+  std::string body = "<CompleteMultipartUpload>";
+  for (std::size_t part = 0; part < state.etags.size(); ++part) {
+    body += fmt::format("<Part><PartNumber>{}</PartNumber><ETag>{}</ETag></Part>", part + 1,
+                        state.etags[part]);
+  }
+  body += "</CompleteMultipartUpload>";
+  Request request{.method = "POST", .size = body.size(), .needs = ""};
+  request.read = [&](std::uint64_t at, MutableBytes room) {
+    return std::memcpy(room.data(), &body[at], room.size()) != nullptr;
+  };
+  return make_object(state, {{"uploadId", state.id}}, std::move(request)).map([&](auto&&) {
+    state.id.clear();
+  });
+}
+
+// The repeat of a request that took effect finds its upload gone, or its key taken.
+Result<Response> Bucket::Uploader::make_object(State& state, const Query& query, Request request) {
+  const std::string& key = state.upload.key;
+  request.is_exclusive = directory_ && key != *directory_;
+  state.may_exist = request.is_exclusive;
+  Result<Response> response = bucket_.call(key, query, std::move(request));
+  if (!response) return response;
+  state.was_confirmed = is_success(*response) || is_own(state).value_or(false);
+  if (state.was_confirmed) return response;
+  return response->status == 412 ? taken() : fail(bucket_.error_of(key, *response));
+}
+
+// A server may keep no marks, and the caller may have no right to read.
+Result<bool> Bucket::Uploader::is_own(const State& state) {
+  const Result<Response> head = bucket_.call(state.upload.key, {}, {.method = "HEAD"});
+  if (!head && head.error().code == ErrorCode::kInvalidArgument && state.was_confirmed) return true;
+  return head.map([&](const Response& found) {
+    const std::string mark = found.header(kMarkHeader);
+    return is_success(found) && (mark.empty() ? state.was_confirmed : mark == mark_);
+  });
+}
+
+Result<> Bucket::Uploader::write(std::size_t first, std::size_t end) {
+  std::vector<std::pair<State*, std::size_t>> parts;
+  for (std::size_t i = first; i < end; ++i) {
+    for (std::size_t part = 0; part < states_[i].etags.size(); ++part)
+      parts.emplace_back(&states_[i], part);
+  }
+  return bucket_.in_parallel(end - first, [&](std::size_t i) { return begin(states_[first + i]); })
+      .and_then([&] {
+        return bucket_.in_parallel(parts.size(), [&](std::size_t i) {
+          return write_part(*parts[i].first, parts[i].second);
+        });
+      });
+}
+
+Result<> Bucket::Uploader::undo(const State& state) {
+  const auto remove = [&](const Query& query) {
+    return bucket_.call(state.upload.key, query, {.method = "DELETE"}).map([](const Response&) {});
+  };
+  Result<> aborted = state.id.empty() ? Result<>() : remove({{"uploadId", state.id}});
+  if (!state.may_exist) return aborted;
+  return is_own(state).and_then([&](bool is_so) {
+    return (is_so ? remove({}) : Result<>()).and_then([&] { return aborted; });
+  });
+}
+
+tl::unexpected<Error> Bucket::Uploader::undo(Error why) {
+  bucket_.is_cleaning_up_ = true;
+  const Result<> undone = bucket_.in_parallel(
+      states_.size(), [&](std::size_t i) { return undo(states_[states_.size() - 1 - i]); });
+  bucket_.is_cleaning_up_ = false;
+  if (!undone) why.message += "; a part of the upload may be left in the bucket";
+  return fail(std::move(why));
+}
+
+Result<> Bucket::upload(const Upload& upload) {
+  Uploader uploader(*this, std::span(&upload, 1), std::nullopt);
+  Result<> done = uploader.write(0, 1);
+  return done ? done : uploader.undo(done.error());
+}
+
+// The first object goes alone, so that of two uploads of one directory, one gets every key.
+Result<> Bucket::upload_directory(const std::string& prefix, std::span<const Upload> uploads) {
+  Uploader uploader(*this, uploads, prefix);
+  bool is_taken = false;
+  Result<> done =
+      list(prefix, [&](const Object& object) { return !(is_taken = object.key != prefix); });
+  if (!done || is_taken) return done ? uploader.taken() : done;
+  FileCount wanted;
+  FileCount found;
+  for (const Upload& upload : uploads) wanted.add(upload.key, upload.size);
+  const std::size_t first = std::min<std::size_t>(uploads.size(), 1);
+  done = uploader.write(0, first)
+             .and_then([&] { return uploader.write(first, uploads.size()); })
+             .and_then([&] {
+               return list(prefix, [&](const Object& object) {
+                 found.add(object.key, object.size);
+                 return true;
+               });
+             });
+  if (done && found != wanted) {
+    done = fail(error_of(
+        prefix, {0,
+                 "something else has written or deleted objects under it during the upload",
+                 true,
+                 {},
+                 {}}));
+  }
+  return done ? done : uploader.undo(done.error());
+}
+
+}  // namespace plasmid::s3
