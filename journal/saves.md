@@ -1,4 +1,4 @@
-# A save replaces its manifest last, and a load detaches its job last
+# A save commits last, and a load detaches its job last
 
 2027-01-10. **Stands.** The code is `src/client/archive`.
 
@@ -13,7 +13,7 @@ These were decided on paper, and not raced.
 
 | Question | Chosen | Rejected, and why |
 |---|---|---|
-| Which packs a save removes | Saves at a place are numbered, and it removes all files but those of its own number and the next | All that its own manifest does not name: a second save under way would lose its packs. Only the last manifest's, as at first: a killed save's stayed for ever |
+| Which packs a save removes | Those of earlier generations, and of whole saves that rank lower | All that its own manifest does not name: a second save under way would lose its packs. Only the last manifest's, as at first: a killed save's stayed for ever |
 | A failed write of the manifest | The new packs stay | To remove them: S3 may have stored the manifest though the answer was lost |
 | A job that ends during its save | The catalog is asked again before the manifest is written | To trust the gets: they say "freed", as for any object that a user frees meanwhile, and an empty save would replace a good one |
 | How a load hides its job | An ordinary job of the loader's, which one request labels and detaches | A detached job that is ended on failure: `kill -9` leaves half a job under the real label. A hidden job: nobody could end one whose node has died |
@@ -36,7 +36,7 @@ The rule that we wanted is the one that launchers already keep: **the work is do
 The price is that a pack may have objects which have been freed since, so the manifest can mark bytes as unused. And each part lists the whole job, which suits tens of parts better than hundreds.
 
 A load's parts need one job. Making it and then electing one of several namesakes needs a lock, which a dead node would hold for ever. So the catalog finds or makes it in one step, as it does a shuffle.
-The parts report through a shuffle of N producers, which already has first-attempt-wins. One key then elects the last. Without that, a second finisher could still be freeing objects without keys after the job's users had begun to put some.
+The parts report through a shuffle of N producers, which already has first-attempt-wins. One key then elects the last. That key also fences stragglers.
 
 ## Against a real server
 `tools/real_s3.py` runs SeaweedFS 4.18 and four nodes in a network namespace, with 10,000 uneven objects, and compares every object after each load.
@@ -52,11 +52,25 @@ Under faults, a relay resets a connection in place of one answer in ten, and abo
 - A load does not read ahead. It holds one pack in the caller's memory, and an object larger than a pack is one by itself.
 - A part of a load that runs after the end cannot be told from the first part of another load, so it leaves a `loading` job.
 
-## A save that is overtaken
-A save looks at the manifest just before it replaces it. Paused between the two while two other saves at that place ran, it wrote a manifest whose packs had gone, and the last save's was lost. This was found by reading.
-Each save now writes a spare of its manifest first, and afterwards puts back the spare of any later save that has appeared. If it is killed or loses the place just between, a load is refused, and the spare must be copied by hand. `test_a_save_that_is_overtaken_by_two_others_leaves_the_last` shows it.
+## Tickets order the saves
+At first a save's only order was its number, now called its generation. Saves that began between the same two commits shared that, so [the slower one won](bugs/saves-older-save-replaced-a-later.md). Two patches had already been made for saves that were overtaken twice.
 
-A conditional write would close the window on S3, but not on NFS. To let a load fall back on a spare would give an older save for a damaged one, with no error.
+An attempt now lists the place, writes a ticket above all that it has seen, and only then lists its job. If it ranks no higher than another, it began before that one listed the job, so the other's state serves it too. Equal ranks are therefore harmless. The ticket becomes the spare, and the highest spare is the save.
+
+| Option | Why, or why not |
+|---|---|
+| Order by the catalog's revision | Another cluster may save to the same place |
+| Write the manifest conditionally | NFS cannot, nor can every S3 server |
+| One number for each attempt, in place of generations | A manifest of format 1 names packs of one number, so parts could not share them. A second format would not load in 3.0 |
+| Commit, and go round again if a part has a later ticket | A kill between the two leaves every part with status 0 and nothing saved |
+| **A generation, and tickets within it. A record counts until a spare ranks as high** | Every name still means the same to 3.0, and no step needs a later one |
+| Always remove the packs of unfinished saves first | Saves that always overlap would starve. So that happens only on a full disk |
+
+We had rejected a load that reads spares, since it could give an older save for a damaged one. It now reads only a spare that is later than a sound manifest. A reader who may not list gets the manifest.
+
+A first guess was that a straggling part of a load could only be stopped by a conditional request to the catalog. [Freeing its objects](bugs/saves-straggling-load-undid-a-free.md) does the same.
+
+`tests/cluster/keys/test_save_steps.py` stops real processes before each call on the place, and runs them in turn or in a seeded order.
 
 ## Numbers never go back
 A save's number was one more than the manifest's, so it began again at 1 if the manifest was lost or damaged. A spare with a higher number could then be older, and a save had to guess which.

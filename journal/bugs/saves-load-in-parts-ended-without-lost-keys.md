@@ -10,6 +10,6 @@ A `free` between the parts did the same.
 **Cause.** The last part trusted the others' reports. It listed the job's keys only to free objects that had none.
 
 **Fix.** It compares that list with the manifest. If a key is missing or an object is lost, it says to end the job and run every part again.
-To load the missing packs again would spare the user that, but one part would then do the work of many, and it was not built. A shuffle's lost pieces are not checked, since reading them raises.
+To load the missing packs again would spare the user that, but one part would then do the work of many, and it was not built.
 
 **Test.** `test_a_load_never_ends_without_what_an_earlier_part_has_loaded`.
