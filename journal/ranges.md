@@ -102,7 +102,20 @@ Two of 50 columns of a table of 800 MB took 8.6, 9.0 and 8.8 ms and moved 32.3 M
 Those gets were measured before small objects were fetched in runs. Since then, 100,000 take 165 to 247 ms to fetch, and 28 to 82 ms to locate.
 
 ## What it costs
-Readers of ranges form no swarm, so a thousand readers of one range all take it from one holder. The objects of one call are admitted one by one, and not together as a gather's are.
+Readers of ranges form no swarm, so a thousand readers of one range all take it from one holder.
+
+## Room for a call of several objects
+At first each object of a call was admitted by itself, and [calls deadlocked](bugs/ranges-calls-deadlocked-over-room.md). Only the last option was built.
+
+| Option | Why, or why not |
+|---|---|
+| Give everything back after a refusal, and copy one object at a time into the worker's memory | It needs no message, but that memory is in no budget, and large calls could starve |
+| One request for the whole call | A second `Gather`, with its slices, its steps and its lookout |
+| Send a claim and the objects' requests together, which then wait for it | It saves a local round trip, but every kind of read needs a further state |
+| **A claim first, whose pins and rooms the objects' requests then take** | The `RoomClaim` of a gather does the work. A call of one object needs none |
+
+The claim pins an object that is in memory, unless half of the store would then be pinned. Otherwise one window of a shuffle's reader pins every pack in memory, and the next window of a reader that keeps its views finds no room.
+Copying always would avoid that too, but the node's one thread would hash a block for each range.
 
 ## Why was a job slow?
 `plasmid jobs` adds up, over the nodes, the bytes that they sent of a job's objects and the time for which its requests waited. Sampling on a timer would wake a node that only waits, and a hook in each kind of wait would touch a dozen classes.

@@ -84,4 +84,17 @@ Time Verify::start_of_call(Worker& worker, wire::Tag tag) {
   return verify != nullptr ? verify->watchlist_.since() : worker.tools().context.now;
 }
 
+const Verify::Claimed* Verify::find_claimed(Worker& worker, wire::Tag tag, const ObjectId& id) {
+  auto* verify = tag != 0 ? worker.find_request<Verify>(tag) : nullptr;
+  return verify != nullptr ? find_in(verify->claimed_, id) : nullptr;
+}
+
+Verify::Claimed Verify::take_claimed(Worker& worker, wire::Tag tag, const ObjectId& id) {
+  if (find_claimed(worker, tag, id) == nullptr) return {};
+  Map<ObjectId, Claimed>& all = worker.find_request<Verify>(tag)->claimed_;
+  Claimed claimed = std::move(all.at(id));
+  all.erase(id);
+  return claimed;
+}
+
 }  // namespace plasmid

@@ -48,7 +48,18 @@ class Verify final : public Request {
 
   void start() override {}
 
+  // What a RangeClaim has got for an object: a pin of its copy, or a room for its ranges. It lasts
+  // until the call ends, or the object's own request takes it.
+  struct Claimed {
+    Pin pin{};
+    bool is_room = false;
+  };
+  void hold(const ObjectId& id, Claimed claimed) { claimed_[id] = std::move(claimed); }
+  static const Claimed* find_claimed(Worker& worker, wire::Tag tag, const ObjectId& id);
+  static Claimed take_claimed(Worker& worker, wire::Tag tag, const ObjectId& id);
+
  private:
+  Map<ObjectId, Claimed> claimed_;
   Watchlist watchlist_{transfer_, context_.now};
 };
 

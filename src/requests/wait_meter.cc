@@ -21,12 +21,15 @@ std::unique_ptr<WaitMeter> WaitMeter::start(WaitMeters& all, const Request& requ
       [&](const wire::In<wire::Allocate>& allocate) { job = allocate.job; },
       [&](const wire::In<wire::Replicate>& replicate) { share = replicate.route; },
       [&](const wire::In<wire::GetRange>& get) { share = wire::route_of(get.ref); },
+      [&](const wire::In<wire::ClaimRanges>& claim) {
+        if (!claim.items.empty()) share = wire::route_of(claim.items.front().ref);
+      },
       [&](const auto& of_refs) {
         if (!of_refs.items.empty()) share = wire::route_of(of_refs.items.front());
       },
   };
-  wire::Kinds<wire::Get, wire::GetRange, wire::Stream, wire::Push, wire::Allocate, wire::Seal,
-              wire::Replicate>::dispatch(message, cases);
+  wire::Kinds<wire::Get, wire::GetRange, wire::ClaimRanges, wire::Stream, wire::Push,
+              wire::Allocate, wire::Seal, wire::Replicate>::dispatch(message, cases);
   if (job == JobId{} && share.kind != RefKind::kOfJob) return nullptr;
   auto meter = std::make_unique<WaitMeter>(all, request);
   meter->share_ = share.owner;

@@ -49,8 +49,9 @@ constexpr std::uint64_t kHeapForView = 110;
 
 // Only new work is refused. A free, a seal or a repair gives memory back, or saves what is here.
 bool Worker::take_heap_or_refuse(const wire::Message& request, wire::Tag tag, std::uint64_t bytes) {
-  using Refusable = wire::Kinds<wire::Allocate, wire::Scatter, wire::Verify, wire::Get,
-                                wire::GetRange, wire::Stream, wire::Push, wire::Adopt>;
+  using Refusable =
+      wire::Kinds<wire::Allocate, wire::Scatter, wire::Verify, wire::Get, wire::GetRange,
+                  wire::ClaimRanges, wire::Stream, wire::Push, wire::Adopt>;
   if (!Refusable::include(request)) return true;
   // Two gathers must not each hold the heap that the other needs for its objects and their views.
   const std::uint64_t rivals =
@@ -83,13 +84,12 @@ bool Worker::on_request(const wire::Message& message) {
           [&](const wire::In<wire::Scatter>& scatter) { return on_scatter(scatter); },
           [&](const wire::Renew& renew) { return on_renew(renew); },
           [&](const wire::In<wire::Seal>& seal) { return on_seal(seal); },
-          [&](const wire::In<wire::Verify>& verify) {
-            return start<Verify>(verify.tag, verify.items);
-          },
+          [&](const wire::In<wire::Verify>& ask) { return start<Verify>(ask.tag, ask.items); },
           [&](const wire::In<wire::Get>& get) {
             return show_at_once(get) || start<Gather>(get.tag, get);
           },
           [&](const wire::In<wire::GetRange>& get) { return on_get_range(get); },
+          [&](const wire::In<wire::ClaimRanges>& claim) { return on_claim(claim); },
           [&](const wire::ReadSpilled& read) { return start<SpilledRead>(read.tag, read); },
           [&](const wire::Check& check) {
             const Pin* viewed = views_.find(check.offset);
@@ -230,6 +230,7 @@ bool Worker::show_at_once(const wire::In<wire::Get>& get) {
   ReadTarget target{get.items.front(), tools_.store.pin(copy->id)};
   if (!Read::shows_at_once(tools_, target)) return false;
   if (target.ref.is_of_job()) tools_.jobs->orphans().on_use(target.ref.id.owner);
+  Verify::take_claimed(*this, get.verify, target.ref.id);
   const std::array outcomes{wire::Outcome{views_.add(std::move(target.copy))}};
   wire::append(outbox(), wire::Got{get.tag}, outcomes);
   return true;
@@ -305,7 +306,7 @@ bool Worker::record_or_refuse(wire::Tag tag, std::span<const Ref> refs) {
 
 bool Worker::on_get_range(const wire::In<wire::GetRange>& get) {
   if (!RangeRead::is_valid(get)) return false;
-  if (RangeRead::suits(tools_.store, get.ref)) return start<RangeRead>(get.tag, get);
+  if (RangeRead::suits(*this, get)) return start<RangeRead>(get.tag, get);
   const wire::In<wire::Get> whole{{get.tag, get.verify}, std::span(&get.ref, 1)};
   return show_at_once(whole) || start<Gather>(get.tag, whole);
 }

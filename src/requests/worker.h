@@ -73,6 +73,7 @@ struct WorkerTools {
   Layer* const& layer;  // Null until one is attached.
   Map<std::uint64_t, OwnerRequest*> owner_requests{};
   std::uint64_t next_owner_request = 0;
+  std::uint64_t next_room = 0;  // See RangeRead::name_room().
   StableMap<PeerId, List<OwnerRequest>> requests_by_node{};
   StableMap<PeerId, List<HolderProbe>> holder_probes{};
   Map<PeerId, Set<OwnerId>> owners_by_holder{};  // See OwnerPort::add_holder().
@@ -184,6 +185,7 @@ class Worker {
   bool record_or_refuse(wire::Tag tag, std::span<const Ref> refs);
   void give_way(std::span<const Pin> copies);
   bool on_get_range(const wire::In<wire::GetRange>& get);
+  bool on_claim(const wire::In<wire::ClaimRanges>& claim);
   bool on_locate(const wire::In<wire::Locate>& locate);
   bool on_adopt(const wire::Adopt& adopt);
   bool on_free(const wire::In<wire::Free>& free);

@@ -163,6 +163,20 @@ struct GetRange {
   Ref ref;
 };
 
+struct ClaimedRanges {
+  Ref ref;
+  std::uint64_t room;  // As a RangePacker lays them. Zero if the object is wanted whole.
+};
+
+// Items: all that a call will get of several objects. Answered by Done once the Verify holds the
+// room for all, which each GetRange or Get that names it then takes. Since kChecksSince.
+struct ClaimRanges {
+  static constexpr std::uint32_t kKind = 870;
+  using Item = ClaimedRanges;
+  Tag tag;
+  Tag verify;
+};
+
 // For a read that has got StoreFull. Answered by SpilledBlock.
 struct ReadSpilled {
   static constexpr std::uint32_t kKind = 373;
@@ -409,7 +423,7 @@ struct Overview {
 using RequestKinds =
     Kinds<WorkerHello, Ping, Put, Scatter, Allocate, Seal, Get, Release, Push, Cancel, Sync,
           AskPresence, Close, Audit, Locate, Free, Stream, Next, NextFailures, Widen, Return, Adopt,
-          Throttle, Verify, Check, Renew, GetRange, ReadSpilled>;
+          Throttle, Verify, Check, Renew, GetRange, ReadSpilled, ClaimRanges>;
 using RepairRequestKinds = Kinds<Place, Replicate, AskCensus, Drain>;
 using ReplyKinds = Kinds<Done, Got, Streamed, Rejected, Holders, Census, Stats, Overview, Presence,
                          Undrained, Owners, SpilledBlock>;

@@ -41,11 +41,14 @@ Pinned take_pin(const std::shared_ptr<Session>& session, const Ref& ref,
 }
 
 Getter::Getter(std::shared_ptr<Session> session, std::span<const Ref> refs, bool verify,
-               Purpose purpose)
+               Purpose purpose, Call* watch)
     : session_(std::move(session)),
       refs_(refs),
       verify_(verify),
       purpose_(purpose),
+      watch_(watch),
+      watch_tag_(watch != nullptr ? watch->tag() : 0),
+      began_(watch != nullptr ? os::now() : kNever),
       places_(refs.size()),
       is_vouched_for_(refs.size()) {
   pinned_.resize(refs.size());
@@ -67,7 +70,8 @@ Getter::Getter(std::shared_ptr<Session> session, const Ref& ref, Pinned pinned, 
 void Getter::ask() {
   // A get that the throttle holds back must not start its timeout only when it is sent.
   if ((verify_ || refs_.size() > 1) && watch_tag_ == 0) {
-    watch_.emplace(*session_).mark_unhurried();
+    watch_ = &own_watch_.emplace(*session_);
+    watch_->mark_unhurried();
     watch_->send(wire::Verify{}, one_of_each_kind(refs_));
     watch_tag_ = watch_->tag();
     began_ = std::min(began_, os::now());
@@ -90,7 +94,7 @@ void Getter::ask() {
 // The node has no heap even for the call's refs, so the call waits here. Meanwhile the node watches
 // only its homes and owners, or nothing, so a longer wait could make its errors late.
 bool Getter::may_wait_for_heap() const {
-  return watch_ && get_ && get_->is_rejected_for_now() &&
+  return watch_ != nullptr && get_ && get_->is_rejected_for_now() &&
          os::now() < began_ + (session_->timeout() / (watch_->is_settled() ? 20 : 2));
 }
 
@@ -107,7 +111,7 @@ Result<> Getter::ask_again_later(Deadline& deadline) {
   }
   retry_at_ = kNever;
   --tries_;
-  if (watch_ && watch_->is_settled()) watch_tag_ = 0;  // It was refused too.
+  if (watch_ != nullptr && watch_->is_settled()) watch_tag_ = 0;  // It was refused too.
   ask();
   return {};
 }
@@ -170,8 +174,8 @@ Result<> Getter::copy_from_disk(const Error& refusal, Deadline& deadline) {
 // worker then hashes it. A caller that may wait again keeps the request open instead.
 Result<> Getter::ask_node_to_check(std::size_t place, Deadline& deadline) {
   if (!check_) {
-    check_.emplace(*session_).send(
-        wire::Check{0, (*pinned_[place])->offset, watch_ && tries_ == 1 ? watch_tag_ : 0});
+    check_.emplace(*session_).send(wire::Check{0, (*pinned_[place])->offset,
+                                               watch_ != nullptr && tries_ == 1 ? watch_tag_ : 0});
   }
   const auto answer = check_->wait_for<wire::Done>(deadline, 1);
   const ErrorCode code = answer ? ErrorCode{} : answer.error().code;
@@ -232,7 +236,8 @@ Result<> Getter::check(Deadline& deadline) {
     const std::size_t place = places_[checked_];
     const std::uint64_t size = refs_[place].size;
     // A stream that is polled by an event loop goes on hashing in steps.
-    const bool may_ask = size >= kLeastForNode && (watch_ || !deadline.timeout_ends_verifying());
+    const bool may_ask =
+        size >= kLeastForNode && (watch_ != nullptr || !deadline.timeout_ends_verifying());
     if (may_ask && !is_vouched_for_[place] && checked_blocks_ == 0 && pinned_[place]) {
       if (auto asked = ask_node_to_check(place, deadline); !asked) return asked;
     }

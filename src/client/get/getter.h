@@ -53,9 +53,9 @@ class Getter {
   // Only a read can do with a private copy of what cannot be brought back from disk.
   enum class Purpose : std::uint8_t { kRead, kAdopt, kAdoptOnceThereIsRoom };
 
-  // REQUIRES: check_count() allows so many refs.
+  // `watch` is the wire::Verify of a larger call. REQUIRES: check_count() allows so many refs.
   Getter(std::shared_ptr<Session> session, std::span<const Ref> refs, bool verify,
-         Purpose purpose = Purpose::kRead);
+         Purpose purpose = Purpose::kRead, Call* watch = nullptr);
   // Checks an object that a stream has pinned. `watch` is the tag of the stream's wire::Verify.
   Getter(std::shared_ptr<Session> session, const Ref& ref, Pinned pinned, wire::Tag watch);
 
@@ -78,7 +78,8 @@ class Getter {
   std::span<const Ref> refs_;
   bool verify_;
   Purpose purpose_ = Purpose::kRead;
-  std::optional<Call> watch_;  // A wire::Verify, so that asking again starts no new timeout.
+  Call* watch_ = nullptr;  // A wire::Verify, so that asking again starts no new timeout.
+  std::optional<Call> own_watch_;
   wire::Tag watch_tag_ = 0;    // Of `watch_`, or of a stream's.
   std::optional<Call> get_;    // While it is unanswered.
   std::optional<Call> check_;  // A wire::Check of the object that is next.

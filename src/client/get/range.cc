@@ -6,6 +6,7 @@
 #include "base/ranges.h"
 #include "client/client_state.h"
 #include "client/get/getter.h"
+#include "os/fibers.h"
 
 namespace plasmid {
 namespace {
@@ -13,6 +14,7 @@ namespace {
 constexpr std::uint64_t kCheapestGap = 128;  // A grant and its answer take about as many bytes.
 constexpr std::uint64_t kHashedBetweenPolls = 8 * kMiB;
 constexpr int kMostDamagedCopies = 8;
+constexpr Duration kLeastRangePause = std::chrono::milliseconds(10);
 
 // What a call wants of one object.
 class ObjectRanges {
@@ -23,6 +25,12 @@ class ObjectRanges {
   const Ref& ref() const { return ref_; }
   std::uint64_t bytes() const { return bytes_; }
   bool is_whole() const { return bytes_ == ref_.size; }
+
+  wire::ClaimedRanges claim() const {
+    RangePacker packer;
+    for (const Extent range : ranges_) packer.place(range);
+    return {ref_, is_whole() ? 0 : packer.size()};
+  }
 
   // REQUIRES: ranges are added in the order of their offsets.
   void add(Extent range) {
@@ -138,28 +146,82 @@ Result<Extent> extent_of(const RefRange& wanted) {
                                     length, size)});
 }
 
+// Has the node watch the objects' homes and owners under the tag of `watch`, and waits until it
+// holds the room for all. Like a get, it waits here if the node lacks only the heap of other calls.
+Result<> claim_room(Session& session, std::span<ObjectRanges* const> objects,
+                    std::optional<Call>& watch, Deadline& deadline) {
+  std::vector<Ref> refs;
+  std::vector<wire::ClaimedRanges> items;
+  for (const ObjectRanges* object : objects) {
+    refs.push_back(object->ref());
+    items.push_back(object->claim());
+  }
+  for (const Time began = os::now();;) {
+    if (!watch || watch->is_settled()) {
+      watch.emplace(session).mark_unhurried();
+      watch->send(wire::Verify{}, one_of_each_kind(refs));
+    }
+    if (items.size() == 1 || session.protocol() < wire::kChecksSince) return {};
+    Call call(session);
+    call.throttle();
+    call.mark_local();
+    call.send(wire::ClaimRanges{0, watch->tag()}, items);
+    const auto done = call.wait_for<wire::Done>(deadline, 0);
+    if (done) return {};
+    const Duration waited = os::now() - began;
+    if (!call.is_rejected_for_now() || waited >= session.timeout() / 2) return fail(done.error());
+    deadline.before_sleeping();
+    os::sleep_until(std::min(os::now() + kLeastRangePause + (waited / 8), deadline.wake_at()));
+    if (const auto ended = deadline.check()) return fail(gave_up(*ended, session.node()));
+  }
+}
+
+// The last resort of a call that has got StoreFull: see SpilledCopy. The objects that it has copied
+// leave `objects`. False if there are none.
+bool copy_the_stranded(const std::shared_ptr<Session>& session, std::vector<ObjectRanges*>& objects,
+                       wire::Tag watch, Deadline& deadline) {
+  std::uint64_t bytes = 0;
+  for (const ObjectRanges* object : objects) bytes += object->bytes();
+  if (bytes > session->capacity()) return false;
+  for (ObjectRanges*& object : objects) {
+    Pinned copy = SpilledCopy(session, object->ref(), watch).wait(deadline);
+    if (copy && *copy == nullptr) continue;
+    std::exchange(object, nullptr)->set_whole(std::move(copy));
+  }
+  return std::erase(objects, nullptr) > 0;
+}
+
 // An object that is wanted whole is an ordinary get, which is cached and may join a swarm.
-void fetch_ranges(const std::shared_ptr<Session>& session, std::deque<ObjectRanges>& objects,
+void fetch_ranges(const std::shared_ptr<Session>& session, std::vector<ObjectRanges*> objects,
                   const GetOptions& options) {
   Deadline deadline(options.wait);
-  std::vector<Ref> whole;
-  std::vector<Ref> partial;
-  std::uint64_t bytes = 0;
-  for (const ObjectRanges& object : objects) {
-    (object.is_whole() ? whole : partial).push_back(object.ref());
-    bytes += object.bytes();
+  std::optional<Call> watch;
+  while (!std::ranges::all_of(objects, &ObjectRanges::is_whole)) {
+    const Result<> claimed = claim_room(*session, objects, watch, deadline);
+    if (claimed) break;
+    if (claimed.error().code == ErrorCode::kStoreFull &&
+        copy_the_stranded(session, objects, watch->tag(), deadline)) {
+      continue;
+    }
+    for (ObjectRanges* object : objects)
+      object->set_whole(fail_for(object->ref(), claimed.error()));
+    return;
   }
-  Getter getter(session, whole, options.verify);
-  Call watch(*session);
-  watch.mark_unhurried();
-  if (!partial.empty()) watch.send(wire::Verify{}, one_of_each_kind(partial));
-  for (std::size_t left = partial.size(); ObjectRanges & object : objects) {
-    if (!object.is_whole()) object.ask(watch.tag(), bytes, --left == 0);
+  std::vector<Ref> whole;
+  std::uint64_t bytes = 0;
+  for (const ObjectRanges* object : objects) {
+    if (object->is_whole()) whole.push_back(object->ref());
+    bytes += object->bytes();
+  }
+  Getter getter(session, whole, options.verify, Getter::Purpose::kRead, watch ? &*watch : nullptr);
+  for (std::size_t left = objects.size() - whole.size(); ObjectRanges * object : objects) {
+    if (!object->is_whole()) object->ask(watch.value().tag(), bytes, --left == 0);
   }
   std::vector<Pinned> pinned = getter.take(getter.wait(deadline));
-  for (auto next = pinned.begin(); ObjectRanges & object : objects)
-    object.is_whole() ? object.set_whole(std::move(*next++))
-                      : object.finish(options.verify, deadline);
+  for (auto next = pinned.begin(); ObjectRanges * object : objects) {
+    object->is_whole() ? object->set_whole(std::move(*next++))
+                       : object->finish(options.verify, deadline);
+  }
 }
 
 }  // namespace
@@ -186,7 +248,10 @@ std::vector<Result<View>> Client::get_ranges(std::span<const RefRange> ranges,
     objects.back().add(*extents[i]);
     object_of[i] = &objects.back();
   }
-  fetch_ranges(session, objects, options);
+  std::vector<ObjectRanges*> all;
+  all.reserve(objects.size());
+  for (ObjectRanges& object : objects) all.push_back(&object);
+  fetch_ranges(session, std::move(all), options);
   for (std::size_t i = 0; i < ranges.size(); ++i)
     views.push_back(
         extents[i].and_then([&](Extent range) { return object_of[i]->view_of(range); }));

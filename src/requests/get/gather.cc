@@ -20,6 +20,9 @@ Gather::Gather(Worker& worker, wire::Tag tag, const wire::In<wire::Get>& get)
     : Request(worker, tag),
       size_(get.items.size()),
       since_(Verify::start_of_call(worker, get.verify)),
+      claimed_by_(size_ > 0 && Verify::find_claimed(worker, get.verify, get.items[0].id) != nullptr
+                      ? get.verify
+                      : 0),
       will_adopt_(get.will_adopt != 0 && size_ == 1),
       marks_checked_(get.marks_checked != 0),
       for_reply_(worker.tools().heap.promised(), size_ * GatherReplies::kBytesForEach),
@@ -61,8 +64,8 @@ void Gather::take_in() {
 
 void Gather::ask_for_room() {
   const bool is_all_here = intake_->is_all_here;
-  const std::uint64_t unpinned_bytes = intake_->unpinned_bytes;
-  const std::uint64_t shared_bytes = intake_->shared_bytes;
+  std::uint64_t unpinned_bytes = intake_->unpinned_bytes;
+  std::uint64_t shared_bytes = intake_->shared_bytes;
   bytes_ = intake_->all.bytes();
   intake_.reset();
   if (!is_all_here && bytes_ > store_.capacity()) {
@@ -71,6 +74,7 @@ void Gather::ask_for_room() {
   }
   if (!is_all_here) transfer_.bookings().tenants().note_read(targets_.back().ref.id.owner, bytes_);
   stage_ = Stage::kInLine;
+  if (claimed_by_ != 0) unpinned_bytes = shared_bytes = 0;  // It has had its turn.
   is_all_here ? admission_.submit_local_read(*this, unpinned_bytes, shared_bytes)
               : admission_.submit_for_worker(*this, bytes_);
   if (stage_ != Stage::kInLine) return;
@@ -101,6 +105,8 @@ Allocated Gather::try_allocate() {
     if (slices_.empty() && is_long()) pace_.resume_later(*this);
     return taken;
   }
+  for (std::size_t i = 0; claimed_by_ != 0 && i < size_; ++i)
+    Verify::take_claimed(worker_, claimed_by_, targets_[i].ref.id);
   stage_ = Stage::kReading;
   roomless_.reset();
   open_slices();

@@ -86,6 +86,7 @@ class Gather final : public Request,
   Pace& pace_ = worker_.tools().pace;
   const std::size_t size_;
   const Time since_;
+  const wire::Tag claimed_by_;  // A Verify that holds its room already, or zero.
   const bool will_adopt_;
   const bool marks_checked_;
   Stage stage_ = Stage::kTakingIn;

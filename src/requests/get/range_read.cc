@@ -25,11 +25,21 @@ bool RangeRead::is_valid(const wire::In<wire::GetRange>& get) {
   });
 }
 
-bool RangeRead::suits(const Store& store, const Ref& ref) {
-  const Copy* here = store.find(ref.id);
+bool RangeRead::suits(Worker& worker, const wire::In<wire::GetRange>& get) {
+  const Copy* here = worker.tools().store.find(get.ref.id);
   if (here == nullptr) return true;
-  return here->matches(ref) &&
-         (!here->is_whole() || !(here->is_in_memory() || here->is_unreadable()));
+  if (!here->matches(get.ref) || !here->is_whole()) return here->matches(get.ref);
+  if (!here->is_in_memory()) return !here->is_unreadable();
+  const Verify::Claimed* claimed = Verify::find_claimed(worker, get.verify, get.ref.id);
+  return claimed != nullptr && claimed->is_room && here->is_visible();
+}
+
+Ref RangeRead::name_room(WorkerTools& tools, std::uint64_t size) {
+  Ref nameless{.size = size};
+  do {
+    nameless.id.number = ++tools.next_room;
+  } while (tools.store.find(nameless.id) != nullptr);
+  return nameless;
 }
 
 RangeRead::RangeRead(Worker& worker, wire::Tag tag, const wire::In<wire::GetRange>& get)
@@ -37,6 +47,9 @@ RangeRead::RangeRead(Worker& worker, wire::Tag tag, const wire::In<wire::GetRang
   asked_at_ = Verify::start_of_call(worker, get.verify);
   download_.emplace(RangeDownload::Tools{context_, store_, transfer_}, ref_, get.items,
                     lane_of(get), [this] { enlist(worker_.tools().deferred, *this); });
+  Verify::Claimed claimed = Verify::take_claimed(worker, get.verify, ref_.id);
+  if (claimed.is_room && claimed.pin->size == download_->room_size())
+    claimed_ = std::move(claimed.pin);
 }
 
 void RangeRead::start() {
@@ -45,10 +58,11 @@ void RangeRead::start() {
   if (!ref_.is_of_job()) OwnerRequest::start();
   if (!download_) return;
   const Copy* here = store_.find(ref_.id);
-  is_spilled_here_ = here != nullptr && here->is_whole();
-  if (!is_spilled_here_) transfer_.fetcher().follow(ref_, *this, asked_at_);
-  if (is_spilled_here_) worker_.tools().ticking.push_back(*this);
-  admission_.submit_for_worker(*this, bytes);
+  is_here_ = here != nullptr && here->is_whole();
+  if (!is_here_) transfer_.fetcher().follow(ref_, *this, asked_at_);
+  if (is_here_ && here->is_in_memory()) source_ = store_.pin(ref_.id);
+  if (is_here_) worker_.tools().ticking.push_back(*this);
+  claimed_ ? admission_.submit_local_read(*this, 0, 0) : admission_.submit_for_worker(*this, bytes);
 }
 
 // While it waits for room, nothing else would tell it of a free.
@@ -57,23 +71,23 @@ void RangeRead::tick() {
 }
 
 bool RangeRead::has_lost_its_copy() const {
-  return is_spilled_here_ && ListHook<AllocationRequest>::is_linked() &&
-         store_.find(ref_.id) == nullptr;
+  return is_here_ && ListHook<AllocationRequest>::is_linked() && store_.find(ref_.id) == nullptr;
 }
 
-// The room is a copy that leaves the table at once, so only its pins keep it.
 Allocated RangeRead::try_allocate() {
-  if (!store_.make_entries(1, HeapBudget::Use::kReading, HeapBudget::kFetchBytes) ||
+  if (!store_.make_entries(claimed_ ? 0 : 1, HeapBudget::Use::kReading, HeapBudget::kFetchBytes) ||
       !for_view_.raise_to(1, worker_.tools().heap)) {
     return short_of_heap();
   }
-  Ref nameless{.size = download_->room_size()};
-  while (store_.find(nameless.id) != nullptr) ++nameless.id.number;
-  Pin room = store_.pin_or_add(nameless);
-  if (!room) return short_of_room(store_, nameless);
-  store_.drop(*room, ErrorCode::kCancelled);
+  Pin room = std::exchange(claimed_, {});
+  if (!room) {
+    const Ref nameless = name_room(worker_.tools(), download_->room_size());
+    room = store_.pin_or_add(nameless);
+    if (!room) return short_of_room(store_, nameless);
+    store_.drop(*room, ErrorCode::kCancelled);
+  }
   download_->fill(std::move(room));
-  if (is_spilled_here_) enlist(worker_.tools().deferred, *this);
+  if (is_here_) enlist(worker_.tools().deferred, *this);
   return {};
 }
 
@@ -82,12 +96,28 @@ bool RangeRead::give_up() {
   return true;
 }
 
-// A whole get knows what to do about a spilled copy that is damaged, unreadable or freed.
+// Checking a block takes about as long as beginning a few reads.
+RangeDownload::FromHere RangeRead::take_from_here() {
+  constexpr std::uint64_t kBytesForRead = 2 * kKiB;
+  if (!source_) {
+    const Copy* copy = store_.find(ref_.id);
+    if (copy == nullptr || !copy->is_in_memory()) return download_->take_from_disk();
+    if (!copy->is_whole() || !copy->matches(ref_)) return RangeDownload::FromHere::kFailed;
+    source_ = store_.pin(ref_.id);
+  }
+  Pace& pace = worker_.tools().pace;
+  while (!download_->is_complete()) {
+    if (!pace.may_read(*this)) return RangeDownload::FromHere::kWaiting;
+    if (!download_->take_from_memory(*source_)) return RangeDownload::FromHere::kFailed;
+    pace.count_reads(1 + (source_->layout().block_size() / kBytesForRead));
+  }
+  return RangeDownload::FromHere::kComplete;
+}
+
+// A whole get knows what to do about a copy that is damaged, unreadable or freed.
 void RangeRead::flush() {
   if (has_lost_its_copy()) return leave_to_a_get();
-  if (is_spilled_here_ && download_->take_from_disk() == RangeDownload::FromDisk::kFailed) {
-    return leave_to_a_get();
-  }
+  if (is_here_ && take_from_here() == RangeDownload::FromHere::kFailed) return leave_to_a_get();
   if (const auto setback = download_->take_setback()) {
     return transfer_.fetcher().report(*this, *setback);
   }
@@ -98,7 +128,7 @@ void RangeRead::on_fetched(const Failure& failure) { failure ? fail(failure) : l
 
 void RangeRead::show_if_live() {
   stop_waiting();
-  const Copy* source = is_spilled_here_ ? store_.find(ref_.id) : &*download_->room();
+  const Copy* source = is_here_ ? store_.find(ref_.id) : &*download_->room();
   if (ref_.is_of_job()) {
     Shares& shares = transfer_.roster().shares();
     shares.learn(ref_);
@@ -145,6 +175,7 @@ void RangeRead::on_answered() {
   ListHook<Ticking>::unlink();
   Leases::Waiter::unlink();
   download_.reset();
+  claimed_ = source_ = {};
 }
 
 Request::Pending RangeRead::pending() const {

@@ -1,4 +1,5 @@
-// A worker's get of some ranges of an object that is not in this node's memory.
+// A worker's get of some ranges of an object that is not in this node's memory, or that its call
+// has chosen not to pin: see RangeClaim.
 //
 // The ranges get a room of their own, which lasts as long as the worker's view. The read follows
 // the object's fetch without taking its bytes, so the Fetcher chooses the holder, finds another and
@@ -19,7 +20,10 @@ class RangeRead final : public OwnerRequest,
  public:
   static bool is_valid(const wire::In<wire::GetRange>& get);
   // If not, the request is a Gather of the whole object, which moves nothing.
-  static bool suits(const Store& store, const Ref& ref);
+  static bool suits(Worker& worker, const wire::In<wire::GetRange>& get);
+  // A room is a copy with a name that nothing else has. It leaves the table as soon as it has been
+  // admitted, so only its pins keep it.
+  static Ref name_room(WorkerTools& tools, std::uint64_t size);
 
   // REQUIRES: is_valid() and suits()
   RangeRead(Worker& worker, wire::Tag tag, const wire::In<wire::GetRange>& get);
@@ -44,6 +48,7 @@ class RangeRead final : public OwnerRequest,
   void on_answered() override;
 
   bool has_lost_its_copy() const;
+  RangeDownload::FromHere take_from_here();
   void show_if_live();
   void show();
   void fail(const Failure& failure);
@@ -53,7 +58,9 @@ class RangeRead final : public OwnerRequest,
   const Ref ref_;
   std::optional<RangeDownload> download_;  // Until the answer.
   Views::Booking for_view_{worker_.views()};
-  bool is_spilled_here_ = false;
+  Pin claimed_;  // Its room, if its call has claimed that.
+  Pin source_;   // While it copies from memory.
+  bool is_here_ = false;
   bool asks_owner_ = false;
 };
 

@@ -112,13 +112,13 @@ bool RangeDownload::copy_slice(Slice& slice, const TiedBlock& block) {
   return true;
 }
 
-RangeDownload::FromDisk RangeDownload::take_from_disk() {
+RangeDownload::FromHere RangeDownload::take_from_disk() {
   SpillBuffers& buffers = tools_.transfer.spill_buffers();
   if (!disk_) disk_.reset(new DiskReads{{buffers, wake_}});  // NOLINT(modernize-make-unique)
   auto& [reader, asked] = *disk_;
   while (!is_complete()) {
     const Copy* copy = tools_.store.find(ref_.id);
-    if (copy == nullptr || copy->is_in_memory() || !copy->matches(ref_)) return FromDisk::kFailed;
+    if (copy == nullptr || copy->is_in_memory() || !copy->matches(ref_)) return FromHere::kFailed;
     for (; !wanted_.empty() && asked.size() < kSlicesAskedOfDisk; wanted_.pop_back()) {
       const Range next = choose().value();
       asked.push_back({.object = ref_.id,
@@ -128,16 +128,25 @@ RangeDownload::FromDisk RangeDownload::take_from_disk() {
                        .slice = next.slice});
     }
     const std::optional<SpillBuffers::Block> read = reader.find(asked);
-    if (!read) return FromDisk::kWaiting;
+    if (!read) return FromHere::kWaiting;
     const wire::Grant& first = asked.front();
     if (!read->offset ||
         !copy_slice(slices_[first.unit], buffers.tied(*read, first.slice.block_length))) {
-      return FromDisk::kFailed;
+      return FromHere::kFailed;
     }
     reader.advance();
     asked.pop_front();
   }
-  return FromDisk::kComplete;
+  return FromHere::kComplete;
+}
+
+bool RangeDownload::take_from_memory(const Copy& copy) {
+  if (std::exchange(disk_, nullptr)) want_the_missing();
+  Slice& slice = slices_[wanted_.back()];
+  wanted_.pop_back();
+  const std::optional<TiedBlock> block =
+      tools_.transfer.sender().slice_sums().tie(copy, slice.block);
+  return block && copy_slice(slice, *block);
 }
 
 WaitReason RangeDownload::wait_reason() const {

@@ -1,4 +1,4 @@
-// Fills a room with ranges of an object, from a holder or from this node's spill file. Ranges are
+// Fills a room with ranges of an object, from a holder or from this node's own copy. Ranges are
 // cut at the ends of blocks into slices, and each slice is checked in its place. The room is no
 // copy of the object: no peer reads from it, and the owner never hears of it. See
 // journal/ranges.md.
@@ -20,7 +20,7 @@ class RangeDownload final : private Want {
     Store& store;
     Transfer& transfer;
   };
-  enum class FromDisk : std::uint8_t { kComplete, kWaiting, kFailed };
+  enum class FromHere : std::uint8_t { kComplete, kWaiting, kFailed };
 
   // `wake` is called once it is complete, has had a setback, or can read more from the disk. It
   // must not destroy the download. REQUIRES: `ref` outlasts it, and the ranges lie within it.
@@ -36,7 +36,9 @@ class RangeDownload final : private Want {
   // Starts, or turns to another holder, or with kSelf to none. Slices that have landed are kept.
   void take_from(PeerId holder);
   // Takes what the disk has read of this node's spilled copy, and asks for more.
-  FromDisk take_from_disk();
+  FromHere take_from_disk();
+  // Takes one slice. False if the copy is damaged. REQUIRES: it has room, and is not complete.
+  bool take_from_memory(const Copy& copy);
 
   bool is_complete() const { return missing_ == 0; }
   std::optional<Download::Setback> take_setback() { return std::exchange(setback_, std::nullopt); }
