@@ -615,7 +615,7 @@ def put_files(
     keys: Iterable[str] | None,
     paths: Sequence[str | PathLike],
     copies: int,
-    roots: Sequence[str] = ...,
+    roots: Sequence[str] = [],
 ) -> list[Ref]: ...
 def replace_key(store: Store, job: Job, key: str, old: Ref, new: Ref) -> None: ...
 def save_job(

@@ -64,11 +64,17 @@ class Partition:
 
     def __init__(self, reader: _native.PieceReader, how: _native.Blocking) -> None:
         self._reader, self._how = reader, how
+        self._again: list[tuple[int, memoryview]] = []  # The next is the last.
 
     def __iter__(self) -> Self:
         return self
 
+    def _put_back(self, pieces: list[tuple[int, memoryview]]) -> None:
+        self._again += reversed(pieces)
+
     def __next__(self) -> tuple[int, memoryview]:
+        if self._again:
+            return self._again.pop()
         while (item := self._reader.take()) is None:
             self._reader.prepare(self._how)
         if not item:
@@ -77,6 +83,7 @@ class Partition:
 
     def close(self) -> None:
         """Gives up the rest, as dropping it does."""
+        self._again.clear()
         self._reader.close()
 
 

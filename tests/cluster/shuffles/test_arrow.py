@@ -2,8 +2,12 @@
 
 import datetime
 import decimal
+import itertools
+from collections import Counter
+from types import SimpleNamespace
 
 import numpy as np
+import pandas as pd
 import pyarrow as pa
 import pytest
 
@@ -91,3 +95,101 @@ def test_partitions_stay_the_same_across_releases():
 def test_bad_columns_are_refused(by, count):
     with pytest.raises(plasmid.InvalidArgument):
         plasmid.arrow.partition(pa.table({"id": [1], "lists": [[1]]}), by, count)
+
+
+def shuffled(tables: list, by: object = "key", count: int = 3) -> list[pa.Table]:
+    written = [plasmid.arrow.partition(table, by, count) for table in tables]
+    return [plasmid.arrow.concat(pieces) for pieces in zip(*written, strict=True)]
+
+
+def test_a_set_of_columns_is_sorted():
+    table = pa.table({name: np.arange(99) * ord(name) for name in "hgfedcba"})
+    expected = plasmid.arrow.partition(table, sorted(table.column_names), 9)
+    assert plasmid.arrow.partition(table, set(table.column_names), 9) == expected
+    assert plasmid.arrow.partition(table, table.column_names, 9) != expected
+
+
+def test_concat_has_all_rows_when_a_read_goes_on_after_an_error(here):
+    shuffle = here.shuffle(here.job("j"), "s", 3, 1)
+    for producer in range(3):
+        here.write_shuffle(
+            shuffle, producer, plasmid.arrow.partition(pa.table({"p": [producer]}), "p", 1)
+        )
+    pieces = here.read_shuffle(shuffle, 0)
+    reader, errors = pieces._reader, [None, None, plasmid.ObjectLost("at the second piece")]
+
+    def take():
+        if errors and (error := errors.pop(0)):
+            raise error
+        return reader.take()
+
+    pieces._reader = SimpleNamespace(take=take, prepare=reader.prepare)
+    with pytest.raises(plasmid.ObjectLost):
+        plasmid.arrow.concat(pieces)
+    assert plasmid.arrow.concat(pieces)["p"].to_pylist() == [0, 1, 2]
+
+
+@pytest.mark.parametrize("name", ["pos", "key", None])
+def test_no_row_gets_the_index_label_of_another(name):
+    places = [range(first, first + 4) for first in range(0, 76, 4)] + [[77, 76, 79, 78]] * bool(
+        name
+    )
+    frames = [pd.DataFrame({"key": list(it)}, pd.Index(it, name=name)) for it in places]
+    frames = [part.to_pandas() for part in shuffled(list(map(pa.table, frames)), count=19)]
+    assert 4 in map(len, frames)
+    for frame in frames:
+        assert list(frame.index) == list(frame["key"] if name else range(len(frame)))
+        assert frame.index.name == name and list(frame) == ["key"]
+
+
+def test_whole_frames_keep_their_named_index_through_to_piece():
+    frames = [
+        pd.DataFrame({"a": [at, at + 1]}, pd.RangeIndex(at, at + 2, name="pos")) for at in (4, 0)
+    ]
+    table = plasmid.arrow.concat((0, plasmid.arrow.to_piece(pa.table(it))) for it in frames)
+    assert table.to_pandas().equals(pd.concat(frames))
+
+
+@pytest.mark.parametrize(
+    "one, other",
+    [
+        (pa.array([None, None]), pa.array(["A", None])),
+        (pa.array([1, 2], pa.int8()), pa.array([1, 2**40])),
+        (pa.array(["A", "C"]).dictionary_encode(), pa.array(["A", "G"], pa.large_string())),
+        (
+            pa.array(pd.Categorical(["0", "1"])),
+            pa.array(pd.Categorical(list(map(str, range(200))))),
+        ),
+        (pa.array(DAYS, pa.timestamp("s")), pa.array(DAYS, pa.timestamp("us"))),
+    ],
+)
+def test_producers_may_differ_in_width_unit_and_encoding(one, other):
+    parts = shuffled([pa.table({"key": it, "tags": [[]] * len(it)}) for it in (one, other)])
+    assert all(part.schema == parts[0].schema for part in parts)
+    keys = [part["key"].to_pylist() for part in parts]
+    assert Counter(itertools.chain(*keys)) == Counter(one.to_pylist() + other.to_pylist())
+    assert sum(len(set(each)) for each in keys) == len({*itertools.chain(*keys)})
+
+
+@pytest.mark.parametrize("other", [{"key": [1.0]}, {"key": ["1"]}, {"key": [1], "more": [2]}])
+def test_producers_that_differ_in_more_are_refused(other):
+    with pytest.raises(plasmid.InvalidArgument, match="producer"):
+        shuffled([pa.table({"key": [1]}), pa.table(other)])
+
+
+def test_a_piece_has_only_its_own_part_of_a_large_dictionary_that_has_no_order():
+    names = pa.array([f"read-{number:012d}" for number in range(9000)]).dictionary_encode()
+    table = pa.table({"key": names, "mates": pa.ListArray.from_arrays(range(9001), names)})
+    pieces = plasmid.arrow.partition(table, "key", 100)
+    assert sum(len(piece) for _, piece in pieces) < 2 * table.nbytes
+    assert sorted(plasmid.arrow.concat(pieces).to_pylist(), key=str) == table.to_pylist()
+    ranks = pd.Categorical(names.to_pylist(), names.to_pylist()[::-1], ordered=True)
+    for part in shuffled([pa.table({"key": ranks[:50]}), pa.table({"key": ranks[50:]})]):
+        assert part.to_pandas()["key"].dtype == ranks.dtype
+
+
+def test_a_table_that_is_too_large_for_one_batch_is_taken_from_in_several(monkeypatch):
+    monkeypatch.setattr(plasmid.arrow, "_JOINED_BYTES", 50_000)
+    table = pa.table({"key": range(1000), "read": ["A" * 100] * 1000})
+    (part,) = shuffled([pa.Table.from_batches(table.to_batches(100))], count=1)
+    assert part.equals(table) and 1 < part["read"].num_chunks < 5
