@@ -25,13 +25,18 @@ Store::Doubt& Store::doubt_of(Holdings& holdings) {
 bool Store::shelter_if_in_doubt(const Pin& copy) {
   has_wanted_room_ = true;
   if (!is_in_doubt(*copy)) return false;
-  Doubt& doubt = doubt_of(owners_.at(copy->id.owner));
-  if (doubt.count++ == 0) newly_sheltered_.push_back(copy->id.owner);
-  doubt.sheltered.push_back(copy->id.number);
-  copy->sheltered = true;
-  sheltered_bytes_ += copy->layout().footprint();
-  note_change(*copy);
+  shelter(*copy);
   return true;
+}
+
+void Store::shelter(Copy& copy) {
+  has_wanted_room_ = true;
+  Doubt& doubt = doubt_of(owners_.at(copy.id.owner));
+  if (doubt.count++ == 0) newly_sheltered_.push_back(copy.id.owner);
+  doubt.sheltered.push_back(copy.id.number);
+  copy.sheltered = true;
+  sheltered_bytes_ += copy.layout().footprint();
+  note_change(copy);
 }
 
 std::optional<OwnerId> Store::take_newly_sheltered() {

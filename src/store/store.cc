@@ -394,7 +394,9 @@ void Store::remove_if_useless(Copy& copy) {
   if (copy.staged) return;
   if (!copy.is_visible()) return remove_from_table(copy, ErrorCode::kCancelled);
   // A cache copy with no extent of its own is in no LRU list, so nothing else would ever evict it.
-  if (!copy.must_be_kept() && !copy.own.has_room()) evict(copy);
+  if (copy.must_be_kept() || copy.own.has_room()) return;
+  // A dataset's Image has looked at the doubt before it let go.
+  is_in_doubt(copy) && !copy.is_in_dataset() ? shelter(copy) : evict(copy);
 }
 
 void Store::add_to_lru(Copy& copy) {

@@ -339,6 +339,7 @@ class Store {
   Reservation hold(Extent extent);
   void evict_coldest();
   Doubt& doubt_of(Holdings& holdings);
+  void shelter(Copy& copy);
   void begin_review(Holdings& holdings);
   void return_to_cache(Copy& copy);
   void end_shelter(Copy& copy);

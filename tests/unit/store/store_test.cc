@@ -35,6 +35,23 @@ TEST_F(StoreOfThree, EvictsNeitherAPrimaryNorWhatIsPinned) {
   EXPECT_TRUE(has(1) && has(2) && has(3));
 }
 
+TEST_F(StoreOfThree, KeepsCacheThatIsOnlyOnDiskWhileItMayBeTheLastCopy) {
+  const Ref twin{.id = {kOwner, 2}, .size = kKiB};
+  {
+    const Pin original = add(1);
+    const Pin adopted = store_.adopt(twin, original);
+    adopted->mark_visible();
+    store_.make_primary(adopted);
+    original->own.spilled_at = 0;
+  }
+  EXPECT_TRUE(store_.reserve(3 * kKiB));
+  store_.note_loss();
+  store_.drop(*store_.find(twin.id), ErrorCode::kObjectFreed, Proof::kFreed);
+  EXPECT_TRUE(has(1));
+  store_.end_doubt(kOwner, std::array<std::uint64_t, 1>{1});
+  EXPECT_FALSE(has(1));
+}
+
 TEST_F(StoreOfThree, EvictsNothingForWhatCouldNotFitAnyway) {
   add(1);
   const Pin second = add(2);
