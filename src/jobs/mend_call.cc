@@ -9,6 +9,7 @@ namespace {
 
 constexpr std::size_t kSpareTakers = 3;
 constexpr int kMostMendRetries = 3;
+constexpr std::size_t kMostMendRefusals = 64;
 
 }  // namespace
 
@@ -50,7 +51,7 @@ void MendCall::choose_takers(Item& item, const Ref& twin) {
       twin.home == context_.settings.self)
     item.takers.insert(item.takers.begin(), twin.home);
   item.takers.resize(std::min(item.takers.size(), copies + kSpareTakers));
-  item.lacking = std::min(copies, item.takers.size());
+  item.copies = item.lacking = std::min(copies, item.takers.size());
   if (twin.id != item.ref.id) {
     item.spare = twin.has_second() ? 0 : item.lacking - 1;
     return;
@@ -61,6 +62,38 @@ void MendCall::choose_takers(Item& item, const Ref& twin) {
       job != nullptr && job->has_default_copies != 0 && ring.members().size() <= 1;
   if (item.lacking < (is_alone ? 1 : copies))
     item.outcome = {ErrorCode::kNodeUnreachable, Cause::kTooFewNodes, context_.settings.self};
+}
+
+std::vector<wire::Rack> MendCall::racks_of(std::span<const Address> nodes) const {
+  std::vector<wire::Rack> racks;
+  for (const Address& holder : nodes) {
+    const wire::RosterEntry* member = cluster_.roster.ring().find(holder);
+    if (member != nullptr && std::ranges::count(racks, member->rack) == 0)
+      racks.push_back(member->rack);
+  }
+  return racks;
+}
+
+// The steward may be dead, so this call counts the racks itself.
+void MendCall::seek_further_rack(Item& item) const {
+  const Ring& ring = cluster_.roster.ring();
+  const std::vector<wire::Rack> used = racks_of(item.holders);
+  item.further.reset();
+  if (item.lacking > 0 || context_.settings.rack == wire::Rack{} ||
+      used.size() >= std::min(item.copies, ring.open_racks()) ||
+      item.refusers.size() >= kMostMendRefusals || item.failures >= kMostMendRetries) {
+    return;
+  }
+  ring.walk(item.holders.empty() ? context_.settings.self : item.holders.front(),
+            item.ref.id.number, [&](Ring::Place place) {
+              const wire::RosterEntry& member = ring.members()[place];
+              if (member.health == wire::Health::kUp && member.is_unheard == 0 &&
+                  std::ranges::count(used, member.rack) == 0 &&
+                  std::ranges::count(item.refusers, member.address) == 0) {
+                item.further = member.address;
+              }
+              return item.further.has_value();
+            });
 }
 
 // The description lets each holder learn that the object has been freed meanwhile, even if the
@@ -83,7 +116,13 @@ bool MendCall::has_copy_here(Item& item) {
   const Address& self = context_.settings.self;
   if (cluster_.shares.is_freed(item.ref.id)) {
     item.outcome = {ErrorCode::kObjectFreed, Cause::kNone, self};
-  } else if (const Copy* here = store_.find(item.ref.id)) {
+  } else if (const Copy* here = store_.find(item.ref.id); here != nullptr && here->is_visible() &&
+                                                          here->is_unreadable() &&
+                                                          !here->is_in_memory()) {
+    item.copy = store_.fetch_anew_into(item.source, store_.pin(here->id));
+    transfer_.leases().publish(item.copy, item.ref.owner_node, self);
+    cluster_.shares.note_change(item.ref.id);
+  } else if (here != nullptr) {
     item.copy = here->is_visible() ? store_.pin(here->id) : Pin();
     if (!item.copy && context_.now >= waits_until_)
       item.outcome = {ErrorCode::kNodeUnreachable, Cause::kNoCopy, self};
@@ -100,14 +139,18 @@ bool MendCall::has_copy_here(Item& item) {
 
 void MendCall::place() {
   if (waits_until_ == kNever) waits_until_ = context_.now + (2 * context_.settings.timeout);
+  // A further rack is not worth a wait for room, so it has an order of its own.
+  const bool lacks_any = std::ranges::any_of(
+      items_, [](const Item& item) { return !item.is_over() && item.lacking > 0; });
   std::vector<PushOrder::Item> pushes;
   for (std::size_t index = 0; index < items_.size(); ++index) {
     Item& item = items_[index];
-    if (item.is_over() || !has_copy_here(item)) continue;
+    if (item.is_over() || (lacks_any && item.lacking == 0) || !has_copy_here(item)) continue;
     Ref from_here = item.ref;
     from_here.home = context_.settings.self;
     from_here.second = {};
-    for (const Address& taker : std::span(item.takers).first(item.lacking)) {
+    for (const Address& taker :
+         lacks_any ? std::span(item.takers).first(item.lacking) : std::span(&*item.further, 1)) {
       pushes.push_back({from_here, cluster_.peers.id_of(taker)});
       ordered_.push_back(index);
       cluster_.shares.describe_to(pushes.back().to, item.ref.id.owner);
@@ -118,7 +161,8 @@ void MendCall::place() {
   unlink();
   const auto on_done = [this] { worker_.tools().deferred.push_back(*this); };
   order_ = std::make_shared<PushOrder>(
-      PushOrder{std::move(pushes), on_done, wire::Keep::kReplica, context_.now});
+      PushOrder{std::move(pushes), on_done,
+                lacks_any ? wire::Keep::kReplica : wire::Keep::kIfItFits, context_.now});
   transfer_.pushes().start(order_);
 }
 
@@ -127,12 +171,18 @@ void MendCall::on_placed(Item& item, const Address& taker, const Failure& failur
   const bool is_of_source =
       failure.code == ErrorCode::kObjectLost || failure.code == ErrorCode::kObjectCorrupt;
   if (item.is_over() || (is_of_source && ++item.retries <= kMostMendRetries)) return;
+  (failure ? item.refusers : item.holders).push_back(taker);
+  if (item.lacking == 0) {
+    if (failure && failure.code != ErrorCode::kStoreFull) ++item.failures;
+    return seek_further_rack(item);
+  }
   std::erase(item.takers, taker);
   if (failure && item.takers.size() >= item.lacking && failure.code != ErrorCode::kObjectFreed)
     return;
   if (!failure || (item.spare > 0 && failure.code != ErrorCode::kObjectFreed)) {
     item.spare -= failure ? 1 : 0;
     --item.lacking;
+    seek_further_rack(item);
   } else {
     item.outcome = failure;
   }

@@ -25,20 +25,28 @@ class MendCall final : public Request, private Deferred {
 
  private:
   struct Item {
-    bool is_over() const { return lacking == 0 || outcome; }
+    bool is_over() const { return (lacking == 0 && !further) || outcome; }
 
     Ref ref;
     Pin source;
     Pin copy{};
     std::vector<Address> takers{};  // Those that have neither confirmed nor refused, best first.
     std::size_t lacking = 0;
-    std::size_t spare = 0;  // So many may still lack in the end, as they did for the put.
+    std::size_t spare = 0;           // So many may still lack in the end, as they did for the put.
+    std::vector<Address> holders{};  // Those that have confirmed.
+    std::vector<Address> refusers{};
+    // Once none is lacking: the next node to ask in a rack that the holders leave out.
+    std::optional<Address> further{};
+    std::size_t copies = 0;
+    int failures = 0;  // Of such nodes, for another reason than room.
     int retries = 0;
     Failure outcome{};
   };
 
   void flush() override;
   void choose_takers(Item& item, const Ref& twin);
+  std::vector<wire::Rack> racks_of(std::span<const Address> nodes) const;
+  void seek_further_rack(Item& item) const;
   bool has_copy_here(Item& item);
   void place();
   void on_placed(Item& item, const Address& taker, const Failure& failure);

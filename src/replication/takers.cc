@@ -58,6 +58,7 @@ std::optional<PeerId> Takers::best(const Tried& tried, const Ref& ref, Need need
   const bool is_common = need == Need::kLastCopy && tried.refused.size() < Ring::kPartners;
   std::optional<std::tuple<bool, bool, Time, std::uint64_t, PeerId>> found;
   std::size_t good = 0;
+  const bool has_further_rack = ring.open_racks() > count_open_racks(tried);
   const auto is_enough_after = [&](const wire::RosterEntry& entry) {
     if (entry.health >= wire::Health::kDraining) return false;
     const PeerId node = peers_.id_of(entry.address);
@@ -77,7 +78,8 @@ std::optional<PeerId> Takers::best(const Tried& tried, const Ref& ref, Need need
                           is_common ? checksum_of(bytes_of(draw)) : load_of(node, ref.id.owner),
                           node};
     if (!found || rank < *found) found = rank;
-    return !is_poor && ++good >= Ring::kPartners && std::get<Time>(*found) == Time::min();
+    return !is_poor && ++good >= Ring::kPartners && std::get<Time>(*found) == Time::min() &&
+           !(std::get<1>(*found) && has_further_rack);
   };
   const Address anchor =
       is_common ? ref.owner_node
@@ -93,6 +95,18 @@ bool Takers::shares_rack(const Tried& tried, const wire::RosterEntry& entry) con
     if (other == nullptr || other->rack == wire::Rack{}) return false;
     return other->rack == entry.rack || entry.rack == wire::Rack{};  // Not yet heard of.
   });
+}
+
+std::size_t Takers::count_open_racks(const Tried& tried) const {
+  boost::container::small_vector<wire::Rack, 4> racks;
+  for (const PeerId holder : tried.counted) {
+    const wire::RosterEntry* entry = roster_.ring().find(peers_.address(holder));
+    if (entry != nullptr && entry->health == wire::Health::kUp &&
+        std::ranges::count(racks, entry->rack) == 0) {
+      racks.push_back(entry->rack);
+    }
+  }
+  return racks.size();
 }
 
 bool Takers::wastes_a_rack(const Tried& tried, PeerId node) const {

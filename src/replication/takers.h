@@ -55,6 +55,7 @@ class Takers {
  private:
   std::optional<PeerId> best(const Tried& tried, const Ref& ref, Need need);
   bool shares_rack(const Tried& tried, const wire::RosterEntry& entry) const;
+  std::size_t count_open_racks(const Tried& tried) const;  // Of the nodes that are counted.
   std::uint64_t load_of(PeerId node, OwnerId owner);
 
   const Context& context_;

@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "base/layout.h"
+#include "ownership/directory/live_copies.h"
 
 namespace plasmid {
 namespace {
@@ -304,7 +305,8 @@ void Directory::on_replicate(const wire::In<wire::Replicate>& request) {
     if (record == nullptr) continue;
     const bool was_forwarded = record->is_forwarded;
     record->is_forwarded = false;
-    record->is_being_put = record->kept() < copies || (record->is_being_put && !was_forwarded);
+    record->is_being_put = record->kept() < copies || (record->is_being_put && !was_forwarded) ||
+                           (was_forwarded && LiveCopies(holders_, *record).could_spread());
     if (copies <= record->copies && !was_forwarded) continue;
     if (copies > record->copies && std::exchange(record->copies, copies) == 1) ++replicated_;
     for (Location& location : record->locations) {

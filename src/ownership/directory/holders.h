@@ -161,7 +161,13 @@ class Holders {
   // The best live node that is `acceptable`, among the first `most` in the line of `from`.
   template <class Acceptable>
   std::optional<HolderIndex> choose(HolderIndex from, Acceptable acceptable,
-                                    std::size_t most = SIZE_MAX);
+                                    std::size_t most = SIZE_MAX) {
+    return choose(from, acceptable, most, [](const wire::RosterEntry& /*any*/) { return false; });
+  }
+  // Those that are skipped do not count among the first, and take no memory.
+  template <class Acceptable, class Skips>
+  std::optional<HolderIndex> choose(HolderIndex from, Acceptable acceptable, std::size_t most,
+                                    Skips skips);
   // A node's partners take turns at the head of its line. A turn lasts for so many bytes, or until
   // that partner has all the placements that it may.
   void count_turn(HolderIndex from, HolderIndex to, std::uint64_t bytes);
@@ -253,9 +259,9 @@ class Holders {
   bool is_guarding_ = false;
 };
 
-template <class Acceptable>
+template <class Acceptable, class Skips>
 std::optional<HolderIndex> Holders::choose(HolderIndex from, Acceptable acceptable,
-                                           std::size_t most) {
+                                           std::size_t most, Skips skips) {
   std::optional<HolderIndex> best;
   const auto is_ideal = [&](HolderIndex index) {
     const Misgivings misgivings = misgivings_about(index);
@@ -265,7 +271,8 @@ std::optional<HolderIndex> Holders::choose(HolderIndex from, Acceptable acceptab
     return misgivings == Misgivings();
   };
   ring_->walk(Address(address(from)), holders_[from].partner, [&](Ring::Place place) {
-    return is_ideal(index_of(ring_->members()[place].address)) || --most == 0;
+    const wire::RosterEntry& member = ring_->members()[place];
+    return !skips(member) && (is_ideal(index_of(member.address)) || --most == 0);
   });
   // The line leaves out the source, whose copy may be cache, and this node if it is no member.
   if (!is_ideal(kOwnNode) && holders_[from].listed) is_ideal(from);

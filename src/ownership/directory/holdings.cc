@@ -2,6 +2,7 @@
 #include <algorithm>
 
 #include "ownership/directory/directory.h"
+#include "ownership/directory/live_copies.h"
 #include "wire/job_messages.h"
 
 namespace plasmid {
@@ -49,7 +50,10 @@ bool Directory::on_forwarded(HolderIndex home, HolderIndex holder,
     if (at.role() == Role::kKept && (at.holder() == holder || at.holder() == home))
       at.make_witness();
   }
-  if (std::ranges::count_if(record->locations, &Location::is_witness) < record->copies) return true;
+  if (std::ranges::count_if(record->locations, &Location::is_witness) < record->copies ||
+      LiveCopies(holders_, *record).could_spread()) {
+    return true;  // The put's Replicate has the rest made.
+  }
   record->is_forwarded = record->is_being_put = false;
   for (const Location& at : record->locations) {
     if (at.is_witness()) holders_.guard(at.holder());

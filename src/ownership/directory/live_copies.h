@@ -43,15 +43,15 @@ class LiveCopies {
     return found == record_.locations.end() ? nullptr : found;
   }
 
-  // The primaries are in fewer racks than they could be.
+  // The primaries are in fewer racks than they could be, or some rack is not yet known.
   bool could_spread() const {
     const std::size_t most = std::min<std::size_t>(record_.copies, holders_.racks_to_spread_over());
     if (most < 2) return false;
-    boost::container::small_vector<std::optional<wire::Rack>, 4> used;
+    boost::container::small_vector<wire::Rack, 4> used;
     for (const Location& at : record_.locations) {
       if (at.role() != Role::kKept) continue;
       const std::optional<wire::Rack> rack = holders_.rack(at.holder());
-      if (std::ranges::count(used, rack) == 0) used.push_back(rack);
+      if (rack && std::ranges::count(used, *rack) == 0) used.push_back(*rack);
     }
     return used.size() < most;
   }
@@ -64,6 +64,12 @@ class LiveCopies {
   bool are_only_cache() const {
     const auto is_cached = [](const Location& at) { return at.role() == Role::kCached; };
     return !have_primary() && best(is_cached) != nullptr;
+  }
+
+  bool use_rack(wire::Rack rack) const {
+    return std::ranges::any_of(record_.locations, [&](const Location& at) {
+      return at.role() == Role::kKept && holders_.rack(at.holder()) == rack;
+    });
   }
 
   // Whether another node in the rack of `holder` has a primary.

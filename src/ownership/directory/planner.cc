@@ -13,9 +13,9 @@ constexpr std::size_t kFewNodes = 8;
 // refused lately.
 constexpr std::size_t kMostDeclined = 64;
 // After this many refusals from live nodes, any rack will do: the only room may be in a rack that
-// already has a copy.
+// already has a copy. To decline is quick, and counts only if the next node has lately refused too.
 constexpr std::ptrdiff_t kRefusalsToShareARack = kFewNodes / 2;
-// Bounds the search for a new rack, where there are fewer racks than copies.
+// Bounds the search for a new rack. Members that are known to be of no use do not count.
 constexpr std::size_t kMostCandidates = 64;
 
 // Other refusals say nothing of the copy: the offer was lost, or waited too long behind another.
@@ -33,9 +33,7 @@ std::optional<Planner::Plan> Planner::plan_urgent() {
     return promotion_of(*last);
   }
   // Which primary gives way depends on their racks, and a last copy is promoted wherever it is.
-  if (copies_.best(&Location::may_be_surplus) == nullptr) {
-    return record_.is_saved() && copies_.could_spread() ? plan_in_new_rack() : std::nullopt;
-  }
+  if (copies_.best(&Location::may_be_surplus) == nullptr) return std::nullopt;
   if (record_.copies > 1 && holders_.have_racks() && !learn_racks_of_primaries()) {
     return AwaitRacks{};
   }
@@ -46,13 +44,21 @@ std::optional<Planner::Plan> Planner::plan_urgent() {
   return Order{back->holder(), back->holder(), wire::Keep::kPromoted};
 }
 
+std::optional<Planner::Plan> Planner::plan_spreading() {
+  if (!copies_.could_spread()) return std::nullopt;
+  return record_.is_being_put ? plan_in_new_rack_even_if_late() : plan_in_new_rack();
+}
+
+std::optional<Planner::Plan> Planner::plan_in_new_rack_even_if_late() {
+  if (const std::optional<Plan> plan = plan_in_new_rack()) return plan;
+  if (!task_.has_passed_over || !holders_.have_racks()) return std::nullopt;
+  insist();
+  return plan_in_new_rack();
+}
+
 Planner::Plan Planner::plan_another_primary() {
   if (const std::optional<Plan> plan = plan_as_booked()) return *plan;
-  if (const std::optional<Plan> plan = plan_in_new_rack()) return *plan;
-  if (task_.has_passed_over && holders_.have_racks()) {  // Better late than in the same rack.
-    insist();
-    if (const std::optional<Plan> plan = plan_in_new_rack()) return *plan;
-  }
+  if (const std::optional<Plan> plan = plan_in_new_rack_even_if_late()) return *plan;
   const Location* existing = copies_.best([this](const Location& at) { return may_promote(at); });
   // A shunned node is short of room or is draining, so a last copy there is in the most danger.
   if (existing == nullptr && !copies_.have_primary()) {
@@ -131,7 +137,8 @@ std::optional<Planner::Plan> Planner::plan_as_booked() {
 std::optional<Planner::Plan> Planner::plan_in_new_rack() {
   if (!holders_.have_racks()) return std::nullopt;
   const auto is_up = [this](HolderIndex holder) { return !holders_.is_down(holder); };
-  if (std::ranges::count_if(task_.refused_by, is_up) >= kRefusalsToShareARack) return std::nullopt;
+  const std::ptrdiff_t refusals = std::ranges::count_if(task_.refused_by, is_up);
+  if (refusals - task_.declined >= kRefusalsToShareARack) return std::nullopt;
   const Location* source = copies_.best(&Location::has_copy);
   if (source == nullptr || source->role() != Role::kKept) return std::nullopt;
   if (!learn_racks_of_primaries()) return AwaitRacks{};
@@ -141,7 +148,9 @@ std::optional<Planner::Plan> Planner::plan_in_new_rack() {
   bool awaits_racks = false;
   const auto will_do = [&](HolderIndex at) {
     if (!may_ask(at) || holders_.is_closed(at) || holders_.is_silent(at)) return false;
-    if (roomiest && room_at(at) > room_at(*roomiest)) return false;
+    if (refusals >= kRefusalsToShareARack && holders_.is_shunned(at)) return false;
+    if (roomiest && room_at(at) > (record_.is_saved() ? Room::kNow : room_at(*roomiest)))
+      return false;
     if (holders_.learn_rack(at)) return !copies_.use_rack_of(at);
     awaits_racks = true;
     return false;
@@ -149,7 +158,13 @@ std::optional<Planner::Plan> Planner::plan_in_new_rack() {
   const Location* existing =
       copies_.best([&](const Location& at) { return may_promote(at) && will_do(at.holder()); });
   if (existing != nullptr) return promotion_of(*existing);
-  if (const auto to = holders_.choose(from, will_do, kMostCandidates)) return copy(from, *to);
+  const auto is_of_no_use = [this, is_worth_a_search =
+                                       copies_.could_spread()](const wire::RosterEntry& member) {
+    return is_worth_a_search && member.is_unheard == 0 &&
+           (member.health >= wire::Health::kDraining || copies_.use_rack(member.rack));
+  };
+  if (const auto to = holders_.choose(from, will_do, kMostCandidates, is_of_no_use))
+    return copy(from, *to);
   return awaits_racks ? std::optional<Plan>(AwaitRacks{}) : std::nullopt;
 }
 

@@ -33,6 +33,8 @@ class Planner {
   // return of a holder to its place.
   std::optional<Plan> plan_urgent();
   Plan plan_another_primary();
+  // For an object that has all its primaries. Nothing if no further rack would take one.
+  std::optional<Plan> plan_spreading();
 
   // False if it is not worth asking another node now.
   bool on_refusal(Location& location, const Failure& failure);
@@ -47,6 +49,7 @@ class Planner {
   bool learn_racks_of_primaries();
   std::optional<Plan> plan_as_booked();
   std::optional<Plan> plan_in_new_rack();
+  std::optional<Plan> plan_in_new_rack_even_if_late();
   void insist();
   Plan plan_copy_from(HolderIndex from);
   bool may_ask(HolderIndex holder) const;

@@ -54,8 +54,10 @@ void Repairs::advance(std::uint64_t number) {
   };
   Planner planner(holders_, record, task);
   if (const auto urgent = planner.plan_urgent()) return std::visit(carry_out, *urgent);
-  record.is_being_put = record.is_being_put && !record.is_saved();
   if (record.is_saved()) demote_spares(number, record);
+  if (const auto spreading = record.is_saved() ? planner.plan_spreading() : std::nullopt)
+    return std::visit(carry_out, *spreading);
+  record.is_being_put = record.is_being_put && !record.is_saved();
   if (!LiveCopies(holders_, record).need_work()) return queue_.finish(number);
   if (record.is_saved()) return queue_.give_up(number, task.last_refusal);  // Asks the home later.
   std::visit(carry_out, planner.plan_another_primary());

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "ownership/directory/live_copies.h"
+
 namespace plasmid {
 namespace {
 
@@ -53,7 +55,7 @@ void Replications::flush() {
     if (!collect_outcomes(call)) return false;
     wire::append(outbox_, call.answer, call.outcomes);
     // A copy that is still missing is a repair's, and so needs no commit.
-    for (std::size_t i = 0; call.enough > 0 && i < call.numbers.size(); ++i) {
+    for (std::size_t i = 0; i < call.numbers.size(); ++i) {
       Record* record = call.outcomes[i] ? nullptr : records_.find(call.numbers[i]);
       if (record == nullptr) continue;
       record->is_being_put = false;
@@ -111,8 +113,11 @@ std::optional<Failure> Replications::outcome_of(std::uint64_t number, Waiting& c
   if (record == nullptr) {
     return Failure{ErrorCode::kObjectFreed, Cause::kNone, call.answer.route.node};
   }
-  if (call.is_met_by(*record)) return success_of(*record, holders_);
   const bool is_stuck = !repairs_.is_working_on(number);
+  // However its primaries were chosen, they span the racks unless no further rack will take one.
+  if (!is_stuck && record->is_saved() && LiveCopies(holders_, *record).could_spread())
+    return std::nullopt;
+  if (call.is_met_by(*record)) return success_of(*record, holders_);
   call.awaits_nobody =
       is_stuck && (call.awaits_nobody || holders_.confirm_the_dead(call.first_probe));
   if (!call.awaits_nobody && is_hopeful(call)) return std::nullopt;

@@ -182,3 +182,32 @@ def test_fifteen_racks_fit_a_terminal_with_the_trouble_first(here, width, height
     if height > 20:
         assert all(len(line.rstrip()) <= width for line in lines)
         assert re.search(r"RACK.*\nr13 +0/40 .* X{40}\n", "\n".join(lines))
+
+
+def test_a_key_that_is_saved_again_is_in_both_racks(start_cluster):
+    racked = RackedCluster(start_cluster, "aabbb", timeout=3)
+    data = random_bytes(9 * MIB)
+    job = racked.stores[1].job("cohort", copies=2, detached=True)
+    ref = racked.stores[0].put(data, job=job, key="calls")
+    holders = [node for node in racked.nodes if node.name in racked.stores[0].locations(ref)]
+    for act in ("freeze", "kill"):
+        for node in holders:
+            getattr(node, act)()
+    reader, writer, _ = (plasmid.connect(n.socket) for n in racked.nodes if n not in holders)
+    wait_until(lambda: len(writer.nodes()) == 3, "the crashes are noticed")
+    assert writer.put(data, job=job, key="calls") == ref
+    for node in racked.nodes_in("b"):
+        node.process.kill()
+    assert reader.get(ref) == data
+
+
+def test_a_drain_finds_the_other_node_of_a_small_rack(start_cluster):
+    racks = "a" * 9 + "b" * 9 + "cc"
+    racked = RackedCluster(start_cluster, racks, store="16MiB")
+    owner, (kept, drained) = racked.stores[0], racked.stores[-2:]
+    job = owner.job("cohort", copies=3, detached=True)
+    refs = owner.scatter([b"x"] * 180, [node.name for node in racked.nodes[:18]] * 10, job=job)
+    wait_until(lambda: all(kept.contains(r) or drained.contains(r) for r in refs), "all are spread")
+    wait_until(lambda: len(drained.nodes()) == len(racks), "it knows all members")
+    drained.drain()
+    assert all(map(kept.contains, refs))

@@ -145,6 +145,19 @@ TEST_F(Forwarding, APutOfThreeCopiesUsesThreeRacksAndNoCommit) {
   EXPECT_EQ(sent(wire::Commit::kKind), 0U);
 }
 
+TEST_F(Forwarding, APutWaitsForASlowRackThoughAHedgeHasAnswered) {
+  begin(6, 3, 2);
+  for (int i = 0; i < 8; ++i) finish(seal(kFounder));
+  const Time until = cluster_->now() + (kTimeout / 20);
+  cluster_->is_stalled = [&](int from, int to) {
+    return from % 2 != to % 2 && cluster_->now() < until;
+  };
+  const Ref ref = seal(kFounder);
+  finish(ref);
+  EXPECT_TRUE(std::ranges::any_of(holders_of(ref), [](int holder) { return holder % 2 == 1; }));
+  cluster_->is_stalled = {};
+}
+
 TEST_F(Forwarding, PartnersTakeTurnsByBytes) {
   begin(5);
   std::set<int> of_small;

@@ -37,6 +37,18 @@ class Racked : public testing::Test {
     return keepers_;
   }
 
+  // The home has forwarded it to `holder`. True if the put has been answered.
+  bool put_forwarded(int home, int holder) {
+    const Ref ref{{kOwner, directory_.reserve(1)}, 1, 0, node(0), node(home)};
+    directory_.record_forwarded(ref, 2);
+    directory_.on_forwarded(directory_.prepare_for(node(home), now_),
+                            directory_.prepare_for(node(holder), now_), {ref.id.number, 1, {}});
+    keepers_ = {node(home), node(holder)};
+    hear(encoded(wire::Replicate{{kOwner, node(0)}, 9, 2}, {ref.id.number}));
+    play();
+    return keepers_at_answer_.has_value();
+  }
+
   std::set<int> racks_of(const std::set<Address>& nodes) const {
     std::set<int> racks;
     for (const Address& each : nodes) racks.insert(racks_.at(each));
@@ -57,6 +69,7 @@ class Racked : public testing::Test {
   void play() {
     for (; !outbox_.empty(); ++round_trips_) {
       Buffer said = std::exchange(outbox_, {});
+      if (!take<wire::Replicated>(said).empty()) keepers_at_answer_ = keepers_;
       for (const auto& demote : take<wire::Demote>(said)) keepers_.erase(demote.route.node);
       for (const auto& probe : take<wire::Probe>(said)) answer(probe.route);
       for (const auto& place : take<wire::Place>(said)) answer(place);
@@ -87,6 +100,7 @@ class Racked : public testing::Test {
   int silent_rack_ = -1;
   std::function<Failure(int, wire::Keep)> refusal_of_ = [](int, wire::Keep) { return Failure{}; };
   std::set<Address> keepers_;  // Of the latest object.
+  std::optional<std::set<Address>> keepers_at_answer_;
   std::set<Address> probed_;
   int round_trips_ = 0;
   Time now_;
@@ -129,6 +143,44 @@ TEST_F(Racked, WithTooFewRacksOneIsUsedTwice) {
   EXPECT_THAT(keepers, SizeIs(3));
   EXPECT_THAT(racks_of(keepers), SizeIs(2));
   EXPECT_THAT(probed_, IsEmpty());
+}
+
+TEST_F(Racked, APutThatWasForwardedWithinItsRackWaitsForAnother) {
+  start(80, in_forties);
+  ASSERT_TRUE(put_forwarded(0, 1));
+  EXPECT_THAT(racks_of(*keepers_at_answer_), SizeIs(2));
+  EXPECT_THAT(keepers_, SizeIs(2));
+}
+
+TEST_F(Racked, SuchAPutWaitsEvenForARackThatIsLate) {
+  start(41, in_forties);
+  refusal_of_ = [](int, wire::Keep keep) {
+    return keep == wire::Keep::kIfRoomy ? Failure{ErrorCode::kNodeUnreachable, Cause::kLate}
+                                        : Failure{};
+  };
+  ASSERT_TRUE(put_forwarded(0, 1));
+  EXPECT_THAT(racks_of(*keepers_at_answer_), SizeIs(2));
+}
+
+TEST_F(Racked, SuchAPutSucceedsIfNoOtherRackHasRoom) {
+  start(80, in_forties);
+  refusal_of_ = [](int, wire::Keep) { return Failure{ErrorCode::kStoreFull, Cause::kCrowded}; };
+  ASSERT_TRUE(put_forwarded(0, 1));
+  EXPECT_THAT(*keepers_at_answer_, ElementsAre(node(0), node(1)));
+}
+
+TEST_F(Racked, TheOneNodeWithRoomInAnotherRackIsFound) {
+  start(80, in_forties);
+  refusal_of_ = [asked = 0](int rack, wire::Keep) mutable {
+    return rack == 2 && ++asked < 40 ? Failure{ErrorCode::kStoreFull, Cause::kCrowded} : Failure{};
+  };
+  put(0, 2);
+  EXPECT_THAT(racks_of(keepers_at_answer_.value()), SizeIs(2));
+}
+
+TEST_F(Racked, ASmallThirdRackIsFoundFromEverywhere) {
+  start(601, [](int number) { return 1 + (number / 300); });
+  for (int home = 0; home < 600; home += 7) ASSERT_THAT(racks_of(put(home, 3)), SizeIs(3));
 }
 
 TEST_F(Racked, ARackIsSharedIfTheOtherDeclines) {
