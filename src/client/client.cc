@@ -324,7 +324,7 @@ void Push::cancel() const { state_->call.cancel(); }
 
 Result<Push> Client::push(std::span<const Ref> refs, const Address& node, const Wait& wait) {
   const auto session = state_->session(wait);
-  if (auto allowed = check_count(refs.size()); !allowed) return fail(allowed.error());
+  if (auto allowed = check_readable(refs); !allowed) return fail(allowed.error());
   if (auto usable = session->check_usable(); !usable) return fail(usable.error());
   auto push = std::make_shared<Push::State>(session);
   push->to = node;

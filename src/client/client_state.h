@@ -61,4 +61,20 @@ inline Result<> check_count(std::size_t objects) {
       "one call takes at most " + std::to_string(wire::kMostObjects) + " refs; split it up");
 }
 
+// A list's `lost` has handles for objects of which only the number is known. A read would make an
+// entry of the wrong size under the object's id. No real object has this size and checksum.
+inline Result<> check_readable(const Ref& ref) {
+  if (!ref.is_of_job() || ref.size != 0 || ref.checksum != 0) return {};
+  return fail_for(ref, {ErrorCode::kInvalidArgument,
+                        "this handle from a list's `lost` can only be freed; if the object is "
+                        "back, a new list has its ref"});
+}
+
+inline Result<> check_readable(std::span<const Ref> refs) {
+  for (const Ref& ref : refs) {
+    if (Result<> readable = check_readable(ref); !readable) return readable;
+  }
+  return check_count(refs.size());
+}
+
 }  // namespace plasmid

@@ -33,7 +33,8 @@ class KeyWriter {
             Deadline& deadline);
 
   // For the call's own objects. One that loses to the same bytes makes up the winner's copies.
-  std::vector<Result<Keyed>> write_each();
+  // `bytes` are the objects' own, or none.
+  std::vector<Result<Keyed>> write_each(std::vector<Sources::Parts> bytes);
   std::vector<Result<Keyed>> write_together(std::span<const std::string> roots);
   Result<std::vector<Keyed>> write_given();
 
@@ -58,6 +59,7 @@ class KeyWriter {
   Result<> settle_group(const wire::In<wire::Clashes>& reply);
   Result<> settle_existing();
   void settle(std::span<const std::size_t> losers);
+  std::vector<Pinned> view(std::span<const std::size_t> twins);
   void mend(std::span<const std::size_t> twins);
   void free(std::span<const std::size_t> losers);
 
@@ -65,6 +67,7 @@ class KeyWriter {
   JobId job_;
   std::span<const KeyWrite> writes_;
   Set<std::string_view> roots_;
+  std::vector<Sources::Parts> bytes_;
   Deadline& deadline_;
   std::deque<Part> parts_;
   bool has_sent_last_page_ = false;
@@ -124,7 +127,8 @@ std::vector<std::size_t> KeyWriter::note_losers(const Part& part,
   return losers;
 }
 
-std::vector<Result<Keyed>> KeyWriter::write_each() {
+std::vector<Result<Keyed>> KeyWriter::write_each(std::vector<Sources::Parts> bytes) {
+  bytes_ = std::move(bytes);
   for (Part& part : parts_) hold(part);
   for (std::size_t page = 0; page < parts_.size(); ++page) {
     Call call(*session_);
@@ -242,7 +246,10 @@ void KeyWriter::settle(std::span<const std::size_t> losers) {
   std::uint64_t bytes = 0;
   for (const std::size_t index : losers) {
     const Ref& ref = writes_[index].ref;
-    if (!has_same_bytes(ref, results_[index]->ref)) {
+    const Ref first = results_[index]->ref;
+    const Result<> may = check_copies_of_key(writes_[index].key, first, copies_of(ref.id.owner));
+    if (has_same_bytes(ref, first) && !may) results_[index] = fail(may.error());
+    if (!has_same_bytes(ref, first) || !may) {
       others.push_back(index);
       continue;
     }
@@ -257,21 +264,45 @@ void KeyWriter::settle(std::span<const std::size_t> losers) {
   free(others);
 }
 
+// A twin on another node is not fetched back if its bytes are at hand. That node may have failed.
+std::vector<Pinned> KeyWriter::view(std::span<const std::size_t> twins) {
+  std::vector<Pinned> views(twins.size());
+  std::vector<std::size_t> places;
+  std::vector<Sources::Parts> objects;
+  for (std::size_t i = 0; i < twins.size() && !bytes_.empty(); ++i) {
+    if (writes_[twins[i]].ref.home == session_->address()) continue;
+    places.push_back(i);
+    objects.push_back(bytes_[twins[i]]);
+  }
+  for (auto place = places.begin();
+       auto& [checksum, made] : put_temporaries(session_, objects, deadline_)) {
+    if (made && checksum == writes_[twins[*place]].ref.checksum) views[*place] = std::move(made);
+    ++place;
+  }
+  std::vector<Ref> refs;
+  for (std::size_t i = 0; i < twins.size(); ++i) {
+    if (!*views[i]) refs.push_back(writes_[twins[i]].ref);
+  }
+  Getter getter(session_, refs, true, Getter::Purpose::kAdopt);
+  std::vector<Pinned> fetched = getter.take(getter.wait(deadline_));
+  for (auto next = fetched.begin(); Pinned & each : views) {
+    if (!*each) each = std::move(*next++);
+  }
+  return views;
+}
+
 // The twins are freed first, so that their holders have room. A key whose object has been freed
 // meanwhile still named it during this call.
 void KeyWriter::mend(std::span<const std::size_t> twins) {
   if (twins.empty()) return;
-  std::vector<Ref> refs;
-  for (const std::size_t index : twins) refs.push_back(writes_[index].ref);
-  Getter getter(session_, refs, true, Getter::Purpose::kAdopt);
-  const std::vector<Pinned> views = getter.take(getter.wait(deadline_));
+  const std::vector<Pinned> views = view(twins);
   free(twins);
   std::vector<wire::Mending> items;
   std::vector<std::size_t> places;
   for (std::size_t i = 0; i < twins.size(); ++i) {
     if (!views[i]) results_[twins[i]] = fail(views[i].error());
     if (!views[i]) continue;
-    items.push_back({(*views[i])->offset, results_[twins[i]]->ref, refs[i]});
+    items.push_back({(*views[i])->offset, results_[twins[i]]->ref, writes_[twins[i]].ref});
     places.push_back(twins[i]);
   }
   const std::vector<Result<>> mended = mend_objects(*session_, job_, items, deadline_);
@@ -299,14 +330,17 @@ Result<Ref> outcome_of(const KeyWrite& write, const Result<Keyed>& named) {
 }  // namespace
 
 void attach_keys(const std::shared_ptr<Session>& session, const PutOptions& options,
-                 std::span<Result<Ref>> made, Deadline& deadline) {
+                 std::span<Result<Ref>> made, Deadline& deadline, const Sources* sources) {
   const std::span<const std::string> keys = keys_in(options);
   if (keys.empty() || !options.job) return;
   std::vector<KeyWrite> writes;
+  std::vector<Sources::Parts> bytes;
   for (std::size_t i = 0; i < made.size(); ++i) {
     if (made[i]) writes.push_back({keys[i], *made[i]});
+    if (made[i] && sources != nullptr) bytes.push_back(sources->parts_of(i));
   }
-  const auto named = KeyWriter(session, options.job->id, writes, deadline).write_each();
+  const auto named =
+      KeyWriter(session, options.job->id, writes, deadline).write_each(std::move(bytes));
   for (std::size_t next = 0; Result<Ref> & each : made) {
     if (!each) continue;
     each = outcome_of(writes[next], named[next]);

@@ -84,6 +84,15 @@ Error key_exists(const std::string& key, const Ref& first) {
           nullptr, std::make_shared<Ref>(first)};
 }
 
+Result<> check_copies_of_key(const std::string& key, const Ref& first, std::uint32_t copies) {
+  const std::uint32_t kept = std::max<std::uint32_t>(copies_of(first.id.owner), 1);
+  if (copies <= kept) return {};
+  return fail(ErrorCode::kInvalidArgument,
+              fmt::format("key \"{}\" names object {}, which was put with copies={} and cannot "
+                          "get {}; free that to put it with more",
+                          key, first.id.to_string(), kept, copies));
+}
+
 Result<std::vector<Keyed>> find_keys(Session& session, JobId job,
                                      std::span<const std::string_view> keys, Deadline& deadline) {
   const std::string text = fmt::to_string(fmt::join(keys, std::string_view("\0", 1)));

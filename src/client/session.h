@@ -104,6 +104,9 @@ class Session final : private os::ForkObserver {
   // From now on the last handle's end closes the connection only once it owns nothing.
   void outlive_handles() { outlives_handles_ = true; }
 
+  // A keyed put has waited in vain for room that it did not need. Later ones look for keys first.
+  std::atomic<bool> repeats_lack_room = false;
+
  private:
   friend class Call;
   friend class StreamCall;

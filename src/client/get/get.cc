@@ -25,7 +25,7 @@ std::vector<Result<View>> to_views(std::vector<Pinned> all) {
 
 std::vector<Pinned> gather(const std::shared_ptr<Session>& session, std::span<const Ref> refs,
                            Deadline& deadline, bool verify) {
-  if (const auto allowed = check_count(refs.size()); !allowed) {
+  if (const auto allowed = check_readable(refs); !allowed) {
     std::vector<Pinned> refused;
     refused.reserve(refs.size());
     for (const Ref& ref : refs) refused.emplace_back(fail_for(ref, allowed.error()));
@@ -45,6 +45,7 @@ Result<Adopted> try_to_adopt(const std::shared_ptr<Session>& session, const Ref&
                              const Saving& saving, bool waits_for_room, Unclaimed& unclaimed,
                              Deadline& deadline) {
   using enum Getter::Purpose;
+  if (const Result<> readable = check_readable(ref); !readable) return fail(readable.error());
   Getter getter(session, std::span(&ref, 1), true, waits_for_room ? kAdoptOnceThereIsRoom : kAdopt);
   const Pinned source = std::move(getter.take(getter.wait(deadline)).front());
   if (!source) return fail(source.error());
@@ -112,7 +113,7 @@ Result<std::vector<Result<View>>> PendingGet::wait(const Wait& wait) {
 }
 
 Result<PendingGet> Client::start_get(std::span<const Ref> refs, bool verify) {
-  if (auto allowed = check_count(refs.size()); !allowed) return fail(allowed.error());
+  if (auto allowed = check_readable(refs); !allowed) return fail(allowed.error());
   auto gather = std::make_unique<PendingGet::State>();
   gather->refs.assign(refs.begin(), refs.end());
   if (!refs.empty()) gather->getter.emplace(state_->session(), gather->refs, verify);
@@ -346,7 +347,7 @@ Result<std::optional<Stream::Item>> Stream::next(const Wait& wait) {
 
 Result<Stream> Client::stream(std::span<const Ref> refs, bool verify, const Wait& to_reconnect) {
   const auto session = state_->session(to_reconnect);
-  if (auto allowed = check_count(refs.size()); !allowed) return fail(allowed.error());
+  if (auto allowed = check_readable(refs); !allowed) return fail(allowed.error());
   if (auto usable = session->check_usable(); !usable) return fail(usable.error());
   auto stream = std::make_unique<Stream::State>(session, refs);
   stream->verify = verify;

@@ -136,6 +136,8 @@ class ObjectRanges {
 };
 
 Result<Extent> extent_of(const RefRange& wanted) {
+  if (const Result<> readable = check_readable(wanted.ref); !readable)
+    return fail(readable.error());
   const auto& [ref, range] = wanted;
   const std::uint64_t size = std::min(ref.size, Layout::kLargestObject);
   if (range.offset <= size && range.length.value_or(0) <= size - range.offset)

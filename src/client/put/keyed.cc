@@ -59,8 +59,9 @@ std::vector<Result<Ref>> KeyedPut::run() {
   std::iota(indexes.begin(), indexes.end(), 0);
   std::uint64_t bytes = 0;
   for (const std::size_t index : indexes) bytes += sources_.footprint(index);
-  const bool is_large = bytes > std::min(most_at_once_, 16 * kMiB);
-  if (const Result<> looked = is_large ? settle_repeats(indexes) : Result<>(); !looked) {
+  const bool looks_first =
+      bytes > std::min(most_at_once_, 16 * kMiB) || session_->repeats_lack_room;
+  if (const Result<> looked = looks_first ? settle_repeats(indexes) : Result<>(); !looked) {
     for (const std::size_t index : indexes) {
       if (!is_settled_[index]) settle(index, fail(looked.error()));
     }
@@ -69,7 +70,10 @@ std::vector<Result<Ref>> KeyedPut::run() {
   std::erase_if(indexes, [&](std::size_t index) {
     return results_[index] || results_[index].error().code != ErrorCode::kStoreFull;
   });
-  if (!is_large) std::ignore = settle_repeats(indexes);
+  if (looks_first || indexes.empty()) return std::move(results_);
+  std::ignore = settle_repeats(indexes);
+  if (std::ranges::any_of(indexes, [this](std::size_t index) { return is_settled_[index]; }))
+    session_->repeats_lack_room = true;
   return std::move(results_);
 }
 
@@ -88,11 +92,12 @@ void KeyedPut::save_the_rest() {
   }
   std::vector<Result<Ref>> made = client_.scatter_joined(objects, homes, options);
   options.keys = std::move(keys);
-  attach_keys(session_, options, made, deadline_);
+  const Sources sources = Sources::each_joined(objects);
+  attach_keys(session_, options, made, deadline_, &sources);
   for (std::size_t i = 0; i < rest.size(); ++i) results_[rest[i]] = std::move(made[i]);
 }
 
-// An object that cannot be mended is left to an ordinary put, as is one that is to get more copies.
+// An object that cannot be mended is left to an ordinary put.
 Result<> KeyedPut::settle_repeats(std::span<const std::size_t> indexes) {
   constexpr std::size_t kMostInQuestion = 2048;
   while (!indexes.empty()) {
@@ -109,7 +114,7 @@ Result<> KeyedPut::settle_repeats(std::span<const std::size_t> indexes) {
       if (next == found->end() || next->key != keys_[index]) continue;
       const Ref& first = (next++)->ref;
       if (first.size != sources_.size(index)) settle(index, fail(key_exists(keys_[index], first)));
-      if (is_settled_[index] || options_.copies > copies_of(first.id.owner)) continue;
+      if (is_settled_[index]) continue;
       if ((bytes += first.size) > most_at_once_) {
         mend(std::exchange(repeats, {}));
         bytes = first.size;
@@ -128,33 +133,35 @@ bool KeyedPut::has_bytes(std::size_t index, Bytes bytes) const {
   });
 }
 
-// Views of the call's bytes in the store, as this worker's own objects, which no job's quota
-// counts. A large object that is here already may not fit twice, and serves itself. Those of other
-// bytes are settled.
+// Views of the call's bytes in the store. An object that is here already may not fit twice, and
+// serves itself. Those of other bytes are settled.
 std::vector<Pinned> KeyedPut::view(std::span<const Repeat> repeats) {
-  const auto& [index, first] = repeats.front();
-  const auto get = [&](std::span<const Ref> refs) {
-    Getter getter(session_, refs, true, Getter::Purpose::kAdopt);
-    return getter.take(getter.wait(deadline_));
-  };
-  if (first.size > most_at_once_ && client_.contains(first, deadline_.left()).value_or(false)) {
-    std::vector<Pinned> own = get(std::span(&first, 1));
-    if (own.front() && !has_bytes(index, (*own.front())->stored.first(first.size)))
-      settle(index, fail(key_exists(keys_[index], first)));
-    if (own.front()) return own;
+  std::vector<Ref> here;
+  for (const Repeat& repeat : repeats) {
+    if (client_.contains(repeat.first, deadline_.left()).value_or(false))
+      here.push_back(repeat.first);
   }
+  Getter getter(session_, here, true, Getter::Purpose::kAdopt);
+  std::vector<Pinned> own = getter.take(getter.wait(deadline_));
+  std::vector<Pinned> views(repeats.size());
+  std::vector<std::size_t> others;
   std::vector<Sources::Parts> objects;
-  for (const Repeat& repeat : repeats) objects.push_back(sources_.parts_of(repeat.index));
-  const std::vector<Result<Ref>> made = client_.put_many_joined(objects, {deadline_.left()});
-  std::vector<Ref> refs;
-  for (const Result<Ref>& each : made) {
-    if (each) refs.push_back(*each);
+  for (std::size_t i = 0, next = 0; i < repeats.size(); ++i) {
+    const auto& [index, first] = repeats[i];
+    if (next < here.size() && here[next] == first && own[next++]) {
+      views[i] = std::move(own[next - 1]);
+      if (!has_bytes(index, (*views[i])->stored.first(first.size)))
+        settle(index, fail(key_exists(keys_[index], first)));
+    } else {
+      others.push_back(i);
+      objects.push_back(sources_.parts_of(index));
+    }
   }
-  std::vector<Pinned> views = refs.size() == made.size() ? get(refs) : std::vector<Pinned>();
-  abandon_saved(*session_, made);
-  for (std::size_t i = 0; i < views.size(); ++i) {
-    if (refs[i].checksum != repeats[i].first.checksum)
-      settle(repeats[i].index, fail(key_exists(keys_[repeats[i].index], repeats[i].first)));
+  for (auto place = others.begin();
+       auto& [checksum, made] : put_temporaries(session_, objects, deadline_)) {
+    const auto& [index, first] = repeats[*place];
+    if (made && checksum != first.checksum) settle(index, fail(key_exists(keys_[index], first)));
+    views[*place++] = std::move(made);
   }
   return views;
 }
@@ -166,8 +173,13 @@ void KeyedPut::mend(std::span<const Repeat> repeats) {
   std::vector<std::size_t> indexes;
   for (std::size_t i = 0; i < views.size(); ++i) {
     if (!views[i] || is_settled_[repeats[i].index]) continue;
-    items.push_back({(*views[i])->offset, repeats[i].first, repeats[i].first});
-    indexes.push_back(repeats[i].index);
+    const auto& [index, first] = repeats[i];
+    if (Result<> may = check_copies_of_key(keys_[index], first, options_.copies); !may) {
+      settle(index, fail(may.error()));
+      continue;
+    }
+    items.push_back({(*views[i])->offset, first, first});
+    indexes.push_back(index);
   }
   const std::vector<Result<>> mended = mend_objects(*session_, options_.job->id, items, deadline_);
   for (std::size_t i = 0; i < items.size(); ++i) {
@@ -176,6 +188,26 @@ void KeyedPut::mend(std::span<const Repeat> repeats) {
 }
 
 }  // namespace
+
+std::vector<Temporary> put_temporaries(const std::shared_ptr<Session>& session,
+                                       std::span<const Sources::Parts> objects,
+                                       Deadline& deadline) {
+  if (objects.empty()) return {};
+  const auto made = Client::State::pin(session).put_many_joined(objects, {deadline.left()});
+  std::vector<Ref> refs;
+  for (const Result<Ref>& each : made) {
+    if (each) refs.push_back(*each);
+  }
+  Getter getter(session, refs, true, Getter::Purpose::kAdopt);
+  std::vector<Pinned> views = getter.take(getter.wait(deadline));
+  abandon_saved(*session, made);
+  std::vector<Temporary> temporaries;
+  for (auto view = views.begin(); const Result<Ref>& each : made) {
+    temporaries.push_back(each ? Temporary{each->checksum, std::move(*view++)}
+                               : Temporary{0, fail(each.error())});
+  }
+  return temporaries;
+}
 
 std::vector<Result<Ref>> save_with_keys(const std::shared_ptr<Session>& session,
                                         const Sources& sources, std::span<const Address> homes,

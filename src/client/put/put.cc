@@ -473,7 +473,7 @@ std::optional<std::vector<Result<Ref>>> PendingPut::advance(const Wait& wait) {
   auto results = put.writer->advance(wait.timeout ? &patience : nullptr);
   if (!results) return results;
   Deadline deadline(put.options.wait);
-  attach_keys(put.session, put.options, *results, deadline);
+  attach_keys(put.session, put.options, *results, deadline, &put.sources);
   state_.reset();
   return results;
 }

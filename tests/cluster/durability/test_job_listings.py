@@ -7,9 +7,9 @@ import pytest
 
 import plasmid
 from faults import TIMEOUT, raises_in_time
-from listings import loss_of, wait_for_counts
+from listings import loss_of, wait_for_counts, when_whole
 from machines import Machines
-from support import KIB, PROGRAM, run, wait_until
+from support import KIB, PROGRAM, frozen, run, wait_until
 
 
 def test_a_put_that_waits_for_its_second_copy_is_not_listed(start_cluster, background):
@@ -134,3 +134,24 @@ def test_a_list_does_not_wait_for_its_turn_at_an_heir_whose_heap_is_full(start_c
     wait_until(lambda: len(stores[0].nodes()) == 3, "it is down")
     for job in list(saved)[::50]:
         assert set(stores[0].refs(job)) == saved[job]
+
+
+def test_a_handle_from_lost_is_refused_by_every_read(start_cluster):
+    cluster = start_cluster(3, timeout=TIMEOUT)
+    store = cluster.connect(0)
+    job = store.job("cohort", copies=1)
+    ref = cluster.connect(2).put(b"GATTACA", job=job)
+    wait_for_counts(store, job, objects=1)
+    with frozen(cluster.nodes[2]):
+        (handle,) = (each for each in loss_of(store.refs, job).lost if each.id == ref.id)
+    assert when_whole(store.refs, job) == [ref] != [handle]
+    for read in (
+        store.get,
+        store.adopt,
+        lambda ref: store.get(ref, offset=0, length=0),
+        lambda ref: list(store.stream([ref])),
+        lambda ref: store.push([ref], cluster.names[1]).wait(),
+    ):
+        with pytest.raises(plasmid.InvalidArgument, match="can only be freed"):
+            read(handle)
+        read(ref)

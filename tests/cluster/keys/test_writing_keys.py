@@ -1,14 +1,16 @@
-"""Keys that are written together, and those of objects that the caller has put before."""
+"""Keys that are written together or again, and those of objects that were put before."""
 
 import contextlib
+import os
 import subprocess
+from pathlib import Path
 
 import pytest
 
 import plasmid
 from faults import TIMEOUT
 from plasmid._native import put_files
-from support import ROOT, frozen, in_parallel, wait_until
+from support import KIB, MIB, ROOT, frozen, in_parallel, pattern, wait_until
 
 LONG = "/".join(["cohort" * 40] * 4)  # About 3,900 such keys fill a request.
 
@@ -123,3 +125,53 @@ def test_a_write_keys_that_has_lost_says_so_again(cluster, here, start_naming):
     here.put(b"earlier", job=job, key="first")
     assert [name("first"), name("first")] == ["lost", "lost"]
     wait_until_only_named(here, job)
+
+
+@pytest.mark.parametrize("size", [KIB, 9 * MIB])
+def test_a_repeated_put_cannot_ask_for_more_copies(here, size):
+    job, data = here.job("cohort", copies=1), pattern(1, size)
+    ref = here.put(data, job=job, key="calls", copies=2)
+    with pytest.raises(plasmid.InvalidArgument, match="put with copies=2 and cannot get 3"):
+        here.put(data, job=job, key="calls", copies=3)
+    with pytest.raises(plasmid.KeyExists):
+        here.put(pattern(2, size), job=job, key="calls", copies=3)
+    assert {here.put(data, job=job, key="calls", copies=copies) for copies in (1, 2)} == {ref}
+    wait_until_only_named(here, job)
+
+
+def test_repeated_puts_need_no_room_on_a_node_that_has_their_objects(start_cluster):
+    store = start_cluster(2, store="32MiB", full_timeout=1).connect(0)
+    job = store.job("cohort")
+
+    def put_all() -> list[plasmid.Ref]:
+        return [store.put(pattern(n, 3 * MIB), job=job, key=str(n)) for n in range(10)]
+
+    assert put_all() == put_all()
+
+
+def test_a_repeated_scatter_needs_nothing_from_its_new_home(start_cluster, background):
+    cluster = start_cluster(3, timeout=3 * TIMEOUT)
+    store, home = cluster.connect(0), cluster.connect(2)
+    job = store.job("cohort", copies=1)
+    refs = store.scatter([b"GATTACA"], cluster.names[1:2], job=job, keys=["s7"])
+    with frozen(cluster.catalog):
+        again = background(store.scatter, [b"GATTACA"], [home.node], job=job, keys=["s7"])
+        wait_until(lambda: home.stats()["store_primary_bytes"], "the new home has its object")
+        cluster.nodes[2].kill()
+    assert again.result() == refs
+
+
+def test_the_same_bytes_replace_a_copy_that_the_disk_has_lost(start_cluster, scratch):
+    cluster = start_cluster(2, store="32MiB", timeout=TIMEOUT, spill_dir=scratch)
+    store, data = cluster.connect(0), pattern(1, 300 * KIB)
+    job = store.job("cohort", copies=1)
+    ref = store.put(data, job=job, key="calls")
+    store.free([store.put(pattern(n, MIB)) for n in range(2, 62)])
+    descriptors = Path(f"/proc/{cluster.nodes[0].pid}/fd").iterdir()
+    (file,) = (fd for fd in descriptors if os.readlink(fd).startswith(f"{scratch}/"))
+    os.truncate(file, 0)
+    with pytest.raises(plasmid.ObjectLost):
+        store.get(ref)
+    assert store.put(data, job=job, key="calls") == ref
+    assert cluster.connect(1).get(ref) == data
+    assert store.refs(job) == [ref]
