@@ -36,6 +36,8 @@ struct Job {
   std::uint64_t lost = 0;
   std::uint64_t short_of_copies = 0;
   bool in_doubt = false;  // A node went while it was putting, and its last objects may be unknown.
+  // Its driver is gone or out of reach, so it stays until that returns or somebody ends it.
+  bool lacks_driver = false;
 };
 
 }  // namespace plasmid

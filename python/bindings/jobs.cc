@@ -111,6 +111,16 @@ nb::tuple find_job(nb::handle store, const std::string& name) {
       unwrap(blocking({}, [&](const Wait& wait) { return client.find_job(name, wait); })));
 }
 
+// Not a field of plasmid.Job, whose pickles the release before must be able to load.
+nb::list jobs_without_drivers(nb::handle store) {
+  Client& client = client_of(store);
+  nb::list ids;
+  for (const Job& job : unwrap(blocking({}, [&](const Wait& wait) { return client.jobs(wait); }))) {
+    if (job.lacks_driver) ids.append(static_cast<std::uint64_t>(job.id));
+  }
+  return ids;
+}
+
 }  // namespace
 
 nb::dict dict_of_keys(const std::vector<Keyed>& keys) {
@@ -163,6 +173,7 @@ void bind_jobs(nb::module_& module) {
              "part"_a);
   module.def("load_job", &load_job, "store"_a, "url"_a, "timeout"_a.none(), "part"_a);
   module.def("find_job", &find_job, "store"_a, "name"_a);
+  module.def("jobs_without_drivers", &jobs_without_drivers, "store"_a);
   module.def("end_job", &end_job, "store"_a, "job"_a.none(), "timeout"_a.none());
 }
 

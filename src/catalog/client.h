@@ -93,7 +93,10 @@ class Client {
   // Welcomed by a catalog of this cluster, whose history has all that this node has seen.
   virtual bool is_connected() const = 0;
   // Since when the catalog has been disconnected, or has owed an answer for long. Else kNever.
+  // This is for logs and for extra effort.
   virtual Time away_since() const = 0;
+  // It has been away for as long as a call waits. Nothing goes on without the catalog before then.
+  virtual bool is_given_up() const = 0;
   // When a call that began to wait at `began` is to fail with failure(). It moves on for as long as
   // the catalog answers, and after a pause of this node.
   virtual Time gives_up_at(Time began) const = 0;
@@ -111,8 +114,11 @@ class Client {
   virtual std::uint64_t cluster() const = 0;
   // The catalog's newest, at the last connection. It refuses a request of a newer kind.
   virtual std::uint16_t protocol() const = 0;
-  // The latest that this node has seen. In a callback: that of the reply or the notice.
+  // The latest that this node has seen, which only rises. In a callback: that of the reply or the
+  // notice.
   virtual wire::CatalogPosition position() const = 0;
+  // True only if the catalog has that position in its history. False if this node cannot tell.
+  virtual bool has_followed(const wire::CatalogPosition& position) const = 0;
   // Another node has seen this position, so a catalog that lacks it is an old copy.
   virtual void witness(const wire::CatalogPosition& position) = 0;
 

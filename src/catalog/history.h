@@ -40,6 +40,17 @@ struct History {
     return seen.revision <= last;
   }
 
+  // The upper half of an epoch's id says from which position it went on.
+  static std::uint64_t epoch_after(const wire::CatalogPosition& parent, std::uint64_t random) {
+    return (checksum_of(bytes_of(parent)) << 32U) | (random & UINT32_MAX) | 1U;
+  }
+  // Whether `later` proves that some copy of the catalog had all up to `tip`, and more. A higher
+  // revision alone does not: an old copy that has gone its own way may have made more commits.
+  static bool continues(const wire::CatalogPosition& tip, const wire::CatalogPosition& later) {
+    return later.revision > tip.revision &&
+           (later.epoch == tip.epoch || later.epoch == epoch_after(tip, later.epoch));
+  }
+
   std::uint64_t cluster = 0;
   std::uint64_t revision = 0;
   bool is_outdated = false;   // A node has proved that this is an old copy of the catalog.

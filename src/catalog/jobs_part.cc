@@ -21,8 +21,8 @@ constexpr Table kLivingJobs = Table::kJobs;
 constexpr Table kJobMakers = Table::kJobs + 1;
 constexpr Table kJobCounters = Table::kJobs + 2;
 
-bool is_valid_use(std::int64_t use_ns) {
-  return use_ns >= 0 && Duration(use_ns) < std::chrono::years(100);
+std::uint64_t number_in_life(OwnerId share) {
+  return wire::number_of(share) % wire::number_of(OwnerId{wire::kImageShareBit});
 }
 
 }  // namespace
@@ -33,18 +33,35 @@ const wire::JobInfo* JobsPart::living(JobId id) const {
 }
 
 // A node can make a job or a share before it has been admitted, and may never be.
-bool JobsPart::is_of_this_cluster(OwnerId share) {
+std::optional<std::uint64_t> JobsPart::numberer_of(OwnerId share) {
   const MembersPart& members = host_.members();
   if (std::exchange(numbered_at_, members.version()) != members.version()) {
     first_numbers_.clear();
     for (const auto& [life, row] : members.lives())
-      first_numbers_.insert(wire::first_number_of(life));
-    for (const auto& [life, maker] : makers_) first_numbers_.insert(wire::first_number_of(life));
+      first_numbers_.emplace(wire::first_number_of(life), life);
+    for (const auto& [life, maker] : makers_)
+      first_numbers_.emplace(wire::first_number_of(life), life);
   }
-  const std::uint64_t number =
-      wire::number_of(share) % wire::number_of(OwnerId{wire::kImageShareBit});
-  const auto after = first_numbers_.upper_bound(number);
-  return after != first_numbers_.begin() && number - *std::prev(after) < kMostNumbersOfLife;
+  const auto after = first_numbers_.upper_bound(number_in_life(share));
+  if (after == first_numbers_.begin()) return std::nullopt;
+  const auto [first, life] = *std::prev(after);
+  return number_in_life(share) - first < kMostNumbersOfLife ? std::optional(life) : std::nullopt;
+}
+
+bool JobsPart::is_of_this_cluster(OwnerId share) { return numberer_of(share).has_value(); }
+
+// A founder that has been welcomed since the start has seen nothing that this history lacks.
+bool JobsPart::knows_of_founding(OwnerId share) {
+  const std::optional<std::uint64_t> founder = numberer_of(share);
+  if (!founder || !unheard_.contains(*founder)) return founder.has_value();
+  const Maker* maker = find_in(makers_, *founder);
+  return maker != nullptr && number_in_life(share) <= maker->founded;
+}
+
+void JobsPart::on_loaded() {
+  for (const auto& [incarnation, life] : host_.members().lives()) {
+    if (!life.has_ended()) unheard_.insert(incarnation);
+  }
 }
 
 bool JobsPart::is_of_this_cluster(JobId job) {
@@ -54,30 +71,32 @@ bool JobsPart::is_of_this_cluster(JobId job) {
          is_of_this_cluster(wire::share_of(number, 0));
 }
 
-void JobsPart::note_founder(std::uint64_t incarnation) {
-  if (!host_.members().lives().contains(incarnation) && !makers_.contains(incarnation))
-    note_maker(incarnation, 0);
+void JobsPart::note_founder(std::uint64_t incarnation, OwnerId share) {
+  if (!makers_.contains(incarnation)) numbered_at_.reset();
+  Maker& maker = makers_[incarnation];
+  maker.founded = std::max(maker.founded, number_in_life(share));
+  note_maker(incarnation, maker.sequence);
 }
 
-std::vector<JobId> JobsPart::driven_from(std::uint64_t incarnation) const {
+std::vector<JobId> JobsPart::driven_from(const std::set<std::uint64_t>& lives) const {
   std::vector<JobId> driven;
   for (const auto& [id, job] : jobs_) {
-    if (job.maker == incarnation && job.info.creator != OwnerId{}) driven.push_back(id);
+    if (lives.contains(job.maker) && job.info.creator != OwnerId{}) driven.push_back(id);
   }
   return driven;
 }
 
-std::string JobsPart::names_of_driven(std::uint64_t incarnation) const {
+std::string JobsPart::names_of_driven(const std::set<std::uint64_t>& lives) const {
   constexpr std::size_t kMostNamed = 8;
-  const std::vector<JobId> ids = driven_from(incarnation);
+  const std::vector<JobId> ids = driven_from(lives);
   std::vector<std::string> names;
   for (const JobId id : ids | std::views::take(kMostNamed)) names.push_back(living(id)->name());
   if (ids.size() > kMostNamed) names.push_back(fmt::format("{} more", ids.size() - kMostNamed));
   return fmt::to_string(fmt::join(names, ", "));
 }
 
-void JobsPart::end_driven(std::uint64_t incarnation) {
-  for (const JobId id : driven_from(incarnation)) end(id);
+void JobsPart::end_driven(const std::set<std::uint64_t>& lives) {
+  for (const JobId id : driven_from(lives)) end(id);
 }
 
 void JobsPart::save(const Job& job) {
@@ -85,23 +104,23 @@ void JobsPart::save(const Job& job) {
   Fields value;
   value.add(info.quota).add(info.creator).add(info.creator_node).add(info.copies);
   value.add(info.has_default_copies).add(info.made_at_ns).add_list(info.label_text());
-  value.add(job.maker).add(job.used_until.count()).add(info.parent);
+  value.add(job.maker).add(clock_.count()).add(info.parent);
   host_.put(kLivingJobs, Fields().add(info.id), value);
 }
 
 void JobsPart::save_counters() {
-  saved_clock_ = clock_;
   host_.put(kJobCounters, {}, Fields().add(clock_.count()).add(announcements_));
 }
 
 bool JobsPart::load(Table table, FieldReader& key, FieldReader& value) {
   if (table == kJobCounters) {
-    saved_clock_ = clock_ = Duration(value.take<Duration::rep>());
+    clock_ = Duration(value.take<Duration::rep>());
     announcements_ = value.take<std::uint64_t>();
     return true;
   }
   if (table == kJobMakers) {
-    makers_[key.take<std::uint64_t>()] = {value.take<std::uint64_t>(), value.take<std::uint64_t>()};
+    makers_[key.take<std::uint64_t>()] = {value.take<std::uint64_t>(), value.take<std::uint64_t>(),
+                                          value.take<std::uint64_t>()};
     return true;
   }
   wire::JobInfo info{.id = key.take<JobId>(),
@@ -112,28 +131,23 @@ bool JobsPart::load(Table table, FieldReader& key, FieldReader& value) {
                      .has_default_copies = value.take<std::uint16_t>(),
                      .made_at_ns = value.take<std::int64_t>()};
   value.take_list<std::string>().copy(info.label.data(), info.label.size());
-  jobs_[info.id] = {.info = info,
-                    .maker = value.take<std::uint64_t>(),
-                    .used_until = Duration(value.take<Duration::rep>()),
-                    .has_lost_watchers = true};
+  jobs_[info.id] = {.info = info, .maker = value.take<std::uint64_t>(), .has_lost_watchers = true};
+  value.take<Duration::rep>();  // The last use, by `clock_`.
   if (const JobId parent = jobs_[info.id].info.parent = value.take<JobId>(); parent != JobId{})
     children_[{parent, std::string(info.label_text())}] = info.id;
   return table == kLivingJobs && wire::is_made_by_worker(info.id);
 }
 
 bool JobsPart::on_request(const Call& call, const wire::Message& request) {
-  advance_clock();
   const wire::Cases cases{
-      [&](const wire::RecordJob& record) {
-        if (is_valid_use(record.use_ns)) make(call, record);
-        return is_valid_use(record.use_ns);
-      },
+      [&](const wire::RecordJob& record) { make(call, record); },
+      [&](const wire::In<wire::FollowDriver>& news) { follow_driver(call, news); },
       [&](const wire::In<wire::WatchJobs>& ask) {
-        if (!is_valid_use(ask.use_ns) || ask.items.size() > wire::kMostJobsAtOnce) return false;
+        if (ask.items.size() > wire::kMostJobsAtOnce) return false;
+        unheard_.erase(call.incarnation);
         nodes_.emplace(call.session, call.node);
         std::vector<wire::JobState> states;
-        for (const wire::JobQuestion& question : ask.items)
-          states.push_back(watch(call, question, Duration(ask.use_ns)));
+        for (const wire::JobQuestion& question : ask.items) states.push_back(watch(call, question));
         host_.reply(call, wire::JobStates{announcements_}, states);
         return true;
       },
@@ -150,7 +164,8 @@ bool JobsPart::on_request(const Call& call, const wire::Message& request) {
       },
   };
   return wire::Kinds<wire::RecordJob, wire::WatchJobs, wire::RecordEnds, wire::DetachJob,
-                     wire::ListFamily, wire::AnnounceFrees>::dispatch(request, cases);
+                     wire::ListFamily, wire::AnnounceFrees, wire::FollowDriver>::dispatch(request,
+                                                                                          cases);
 }
 
 void JobsPart::make(const Call& call, const wire::RecordJob& record) {
@@ -174,10 +189,10 @@ void JobsPart::make(const Call& call, const wire::RecordJob& record) {
                           "a job needs a new id, and 1 to 255 copies");
     }
     note_maker(call.incarnation, record.sequence);
-    save(jobs_[info.id] = {info, call.incarnation, clock_});
+    save(jobs_[info.id] = {info, call.incarnation});
   }
   nodes_.emplace(call.session, call.node);
-  const wire::JobState state = watch(call, {info.id, {}, 1}, Duration(record.use_ns));
+  const wire::JobState state = watch(call, {info.id});
   host_.reply(call, wire::JobStates{announcements_}, std::span(&state, 1));
 }
 
@@ -198,11 +213,11 @@ void JobsPart::make_child(const Call& call, const wire::RecordJob& record) {
     info.id = children_[name] = record.job.id;
     info.parent = parent->id;
     info.label = record.job.label;
-    save(jobs_[info.id] = {info, 0, clock_});
+    save(jobs_[info.id] = {info});
   }
   if (!is_repeat) note_maker(call.incarnation, record.sequence);
   nodes_.emplace(call.session, call.node);
-  const wire::JobState state = watch(call, {children_.at(name), {}, 1}, Duration(record.use_ns));
+  const wire::JobState state = watch(call, {children_.at(name)});
   host_.reply(call, wire::JobStates{announcements_}, std::span(&state, 1));
 }
 
@@ -214,8 +229,6 @@ std::vector<JobId> JobsPart::children_of(JobId id) const {
   return ids;
 }
 
-// Other nodes go on with what they knew until they next ask, which they do before they drop an
-// orphan.
 bool JobsPart::detach(const Call& call, JobId id, std::span<const char> label) {
   if (label.size() > plasmid::Job::kLongestLabel || !wire::is_made_by_worker(id)) return false;
   if (host_.shares().refuses_as_ended(call, id)) return true;
@@ -230,7 +243,9 @@ bool JobsPart::detach(const Call& call, JobId id, std::span<const char> label) {
   for (const JobId each : family) {
     jobs_.at(each).info.creator = {};
     save(jobs_.at(each));
-    states.push_back(watch(call, {each}, {}));
+    states.push_back(watch(call, {each}));
+    for (const SessionId watcher : jobs_.at(each).watchers)
+      host_.notify(watcher, wire::JobStates{announcements_}, std::span(&states.back(), 1));
   }
   host_.reply(call, wire::JobStates{announcements_}, states);
   return true;
@@ -247,8 +262,10 @@ void JobsPart::list_family(const Call& call, JobId id) {
 void JobsPart::note_maker(std::uint64_t incarnation, std::uint64_t sequence) {
   constexpr std::size_t kMostMakers = 4096;
   if (!makers_.contains(incarnation)) numbered_at_.reset();
-  const Maker maker = makers_[incarnation] = {sequence, host_.stamp().revision};
-  host_.put(kJobMakers, Fields().add(incarnation), Fields().add(sequence).add(maker.revision));
+  Maker& maker = makers_[incarnation];
+  maker = {sequence, host_.stamp().revision, maker.founded};
+  host_.put(kJobMakers, Fields().add(incarnation),
+            Fields().add(sequence).add(maker.revision).add(maker.founded));
   if (makers_.size() <= kMostMakers) return;
   const auto oldest =
       std::ranges::min_element(makers_, {}, [](const auto& of) { return of.second.revision; });
@@ -256,7 +273,7 @@ void JobsPart::note_maker(std::uint64_t incarnation, std::uint64_t sequence) {
   makers_.erase(oldest);
 }
 
-wire::JobState JobsPart::watch(const Call& call, const wire::JobQuestion& question, Duration use) {
+wire::JobState JobsPart::watch(const Call& call, const wire::JobQuestion& question) {
   using Fate = wire::JobState::Fate;
   if (const wire::JobInfo* built_in = wire::built_in_job(question.job)) return {*built_in};
   const auto found = jobs_.find(question.job);
@@ -272,12 +289,25 @@ wire::JobState JobsPart::watch(const Call& call, const wire::JobQuestion& questi
       next = nodes_.contains(*next) ? std::next(next) : job.watchers.erase(next);
   }
   job.watchers.insert(call.session);
-  Job& top = jobs_.contains(job.info.parent) ? jobs_.at(job.info.parent) : job;
-  if (question.is_used != 0 && top.info.creator != OwnerId{} && top.used_until < clock_ + use) {
-    top.used_until = clock_ + use;
-    save(top);
+  return {job.info};
+}
+
+void JobsPart::follow_driver(const Call& call, const wire::In<wire::FollowDriver>& news) {
+  for (const JobId id : news.items) {
+    const auto found = jobs_.find(id);
+    if (found == jobs_.end() || news.driver == OwnerId{}) continue;
+    Job& job = found->second;
+    const bool is_known = job.maker == call.incarnation && job.info.creator == news.driver;
+    if (job.info.creator == OwnerId{} || is_known == (news.is_connected != 0)) continue;
+    job.maker = is_known ? 0 : call.incarnation;
+    job.info.creator = news.driver;
+    job.info.creator_node = is_known ? Address{} : call.node;
+    save(job);
+    const std::array state{wire::JobState{job.info}};
+    for (const SessionId watcher : job.watchers)
+      host_.notify(watcher, wire::JobStates{announcements_}, state);
   }
-  return {job.info, Fate::kLives, (clock_ - top.used_until).count()};
+  host_.reply(call, wire::SharesNoted{});
 }
 
 // A job that has ended before may not have been told of yet.
@@ -318,13 +348,6 @@ void JobsPart::end(JobId id) {  // NOLINT(misc-no-recursion): a child has no chi
   host_.keys().on_job_ended(id);
 }
 
-// Nodes speak at least twice in a timeout, so a longer gap was an outage.
-void JobsPart::advance_clock() {
-  const Time now = host_.now();
-  const Duration passed = now - std::min(now, std::exchange(clock_at_, now));
-  if (passed <= host_.options().timeout && !nodes_.empty()) clock_ += passed;
-}
-
 // One message to each node serves all who ask meanwhile. Otherwise a dead steward would have every
 // node's frees go to every other node singly.
 void JobsPart::announce() {
@@ -340,8 +363,6 @@ void JobsPart::announce() {
 }
 
 void JobsPart::flush() {
-  advance_clock();
-  if (!jobs_.empty() && clock_ - saved_clock_ > 6 * host_.options().timeout) save_counters();
   for (const auto& [session, ids] : std::exchange(untold_, {}))
     host_.notify(session, wire::JobsEnded{}, ids);
   if (deadline() <= host_.now()) announce();

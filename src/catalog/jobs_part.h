@@ -30,12 +30,17 @@ class JobsPart final : public Part {
   // Whether a life that the catalog remembers has numbered that share, or that job.
   bool is_of_this_cluster(OwnerId share);
   bool is_of_this_cluster(JobId job);
-  void note_founder(std::uint64_t incarnation);
-  // These two are of the jobs whose drivers are workers of that incarnation.
-  std::string names_of_driven(std::uint64_t incarnation) const;
-  void end_driven(std::uint64_t incarnation);
+  // Whether its founding is in this history. An old copy of the catalog lacks the later ones.
+  bool knows_of_founding(OwnerId share);
+  void note_founder(std::uint64_t incarnation, OwnerId share);
+  // The incarnation that its driver last connected to, or zero. REQUIRES: a worker has made it.
+  std::uint64_t drivers_life(JobId id) const { return jobs_.at(id).maker; }
+  // These two are of the jobs whose drivers are workers of those incarnations.
+  std::string names_of_driven(const std::set<std::uint64_t>& lives) const;
+  void end_driven(const std::set<std::uint64_t>& lives);
 
   bool load(Table table, FieldReader& key, FieldReader& value) override;
+  void on_loaded() override;
   bool on_request(const Call& call, const wire::Message& request) override;
   void on_closed(const Call& last) override { nodes_.erase(last.session); }
   void flush() override;
@@ -44,14 +49,14 @@ class JobsPart final : public Part {
  private:
   struct Job {
     wire::JobInfo info;
-    std::uint64_t maker = 0;  // An incarnation.
-    Duration used_until{};    // By `clock_`.
+    std::uint64_t maker = 0;  // An incarnation. It follows a driver that connects again.
     boost::container::flat_set<SessionId> watchers{};
     bool has_lost_watchers = false;
   };
   struct Maker {
     std::uint64_t sequence = 0;  // Of its latest RecordJob.
     std::uint64_t revision = 0;
+    std::uint64_t founded = 0;  // The highest number of its shares.
   };
 
   void make(const Call& call, const wire::RecordJob& record);
@@ -59,12 +64,13 @@ class JobsPart final : public Part {
   bool detach(const Call& call, JobId id, std::span<const char> label);
   void list_family(const Call& call, JobId id);
   void note_maker(std::uint64_t incarnation, std::uint64_t sequence);
-  wire::JobState watch(const Call& call, const wire::JobQuestion& question, Duration use);
-  std::vector<JobId> driven_from(std::uint64_t incarnation) const;
+  wire::JobState watch(const Call& call, const wire::JobQuestion& question);
+  void follow_driver(const Call& call, const wire::In<wire::FollowDriver>& news);
+  std::optional<std::uint64_t> numberer_of(OwnerId share);
+  std::vector<JobId> driven_from(const std::set<std::uint64_t>& lives) const;
   void end(JobId id);
   void end(const Call& call, std::span<const JobId> ids);
   void announce();
-  void advance_clock();
   void save(const Job& job);
   void save_counters();
 
@@ -72,14 +78,13 @@ class JobsPart final : public Part {
   std::map<JobId, Job> jobs_;
   std::map<std::pair<JobId, std::string>, JobId> children_;  // By parent and label.
   Map<std::uint64_t, Maker> makers_;
-  std::set<std::uint64_t> first_numbers_;  // Of all lives, as of that version of the members.
+  std::map<std::uint64_t, std::uint64_t> first_numbers_;  // Of all lives, at this version:
   std::optional<std::uint32_t> numbered_at_;
+  Set<std::uint64_t> unheard_;  // The lives that may have run at the start, and have been silent.
   std::map<SessionId, Address> nodes_;
   std::map<SessionId, std::vector<JobId>> untold_;
-  // The time for which a catalog has run, and has heard from some node.
+  // Release 3.0 times orphans by this. It stands still here, for the case of a rollback.
   Duration clock_{};
-  Duration saved_clock_{};
-  Time clock_at_ = kNever;
   std::uint64_t announcements_ = 0;
   std::vector<wire::ShareRun> unannounced_;
   std::vector<Call> announcers_;

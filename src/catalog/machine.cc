@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include <functional>
+
 #include "base/units.h"
 #include "catalog/jobs_part.h"
 #include "catalog/keys_part.h"
@@ -78,6 +80,11 @@ Result<> Machine::load(const Rows& rows) {
   if (history_.cluster == 0 || history_.epochs.empty())
     return fail(ErrorCode::kSystem, "it has no cluster's id");
   is_loaded_ = true;
+  taken_ = history_.position();
+  if (history_.cluster == led_cluster_ && !history_.has(committed_)) {
+    disputer_ = {};
+    dispute({&committed_, 1}, kNever);
+  }
   for (const auto& part : parts_) part->on_loaded();
   return {};
 }
@@ -125,7 +132,8 @@ void Machine::write_lists() {
 wire::CatalogPosition Machine::stamp() {
   if (!std::exchange(is_stamped_, true)) ++history_.revision;
   if (!std::exchange(has_own_epoch_, true)) {
-    push_bounded(history_.epochs, {draw_id(), history_.revision}, History::kMostEpochs);
+    const std::uint64_t epoch = History::epoch_after(taken_, draw_id());
+    push_bounded(history_.epochs, {epoch, history_.revision}, History::kMostEpochs);
     write_lists();
   }
   return history_.position();
@@ -217,19 +225,27 @@ void Machine::on_hello(Session& session, const wire::CatalogHello& hello) {
 // Nodes that have seen less would accept an old copy, and take all that it lacks for ended or
 // freed. So one that has seen more stops it for all. That is for good if the node is simply ahead.
 // If both have gone their own ways, the node may be the one that has followed an old copy.
+void Machine::dispute(std::span<const wire::CatalogPosition> lacking, Time until) {
+  disputed_until_ = std::max(disputed_until_, until);
+  const auto is_proof = std::bind_front(&History::continues, taken_);
+  if (std::ranges::any_of(lacking, is_proof) && !std::exchange(history_.is_outdated, true))
+    write_head();
+  dismiss_all(Cause::kCatalogOld);
+}
+
 Cause Machine::objection_to(const wire::CatalogHello& hello) {
   if (!is_loaded_) return Cause::kCatalogAway;
   if (hello.cluster != 0 && hello.cluster != history_.cluster) {
     const bool has_ended = std::ranges::count(history_.former_clusters, hello.cluster) > 0;
     return has_ended ? Cause::kCatalogEnded : Cause::kCatalogOther;
   }
-  if (!history_.has(hello.seen)) {
+  std::vector lacking(hello.followed.begin(), hello.followed.end());
+  lacking.push_back(hello.seen);
+  std::erase_if(lacking, [this](const auto& position) { return history_.has(position); });
+  if (!lacking.empty()) {
     disputer_ = hello.node;
-    disputed_until_ =
-        now_ + std::max<Duration>(options_.timeout, std::chrono::milliseconds(hello.timeout_ms));
-    if (hello.seen.revision > history_.revision && !std::exchange(history_.is_outdated, true))
-      write_head();
-    dismiss_all(Cause::kCatalogOld);
+    const std::chrono::milliseconds timeout(hello.timeout_ms);
+    dispute(lacking, now_ + std::max<Duration>(options_.timeout, timeout));
   }
   if (disputer()) return Cause::kCatalogOld;
   return would_be_misfit(hello) ? Cause::kWrongVersion : Cause::kNone;
@@ -324,13 +340,19 @@ void Machine::begin_next_cluster() {
 Machine::Round Machine::take_round() {
   if (now_ < opens_at()) return {};
   started_at_ = Time::min();
+  if (is_loaded_ && disputed_until_ != kNever) {
+    committed_ = taken_;
+    led_cluster_ = history_.cluster;
+  }
   if (is_loaded_ && !disputer()) {
     for (const auto& part : parts_) part->flush();
   }
   if (std::exchange(ends_cluster_, false)) begin_next_cluster();
   if (is_stamped_) write_head();
+  if (is_loaded_) taken_ = history_.position();
   for (auto& [id, said] : round_.said) {
-    const wire::CatalogPing ping{history_.position(), sessions_.at(id).last_ping};
+    // A node of release 3.0 takes any position for its own, even with a dismissal.
+    const wire::CatalogPing ping{is_loaded_ ? taken_ : committed_, sessions_.at(id).last_ping};
     copy_bytes(bytes_of(ping), MutableBytes(said).subspan(sizeof(wire::Prefix)));
   }
   is_stamped_ = false;

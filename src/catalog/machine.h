@@ -100,6 +100,7 @@ class Machine final : public Host {
   std::uint64_t draw_id() { return 1 + random_.below(UINT64_MAX); }
   Buffer& outbox(SessionId id);
   void on_hello(Session& session, const wire::CatalogHello& hello);
+  void dispute(std::span<const wire::CatalogPosition> lacking, Time until);
   Cause objection_to(const wire::CatalogHello& hello);
   bool would_be_misfit(const wire::CatalogHello& hello);
   void on_data(Session& session, const wire::In<wire::CatalogData>& data);
@@ -114,6 +115,11 @@ class Machine final : public Host {
   Time now_;
   Random random_;
   History history_;
+  // As of the last round that was taken, and of the last that is known to be committed. The second
+  // outlasts unload(), so that rows which have gone back in time are known for that.
+  wire::CatalogPosition taken_;
+  wire::CatalogPosition committed_;
+  std::uint64_t led_cluster_ = 0;
   bool is_loaded_ = false;
   bool has_own_epoch_ = false;
   bool ends_cluster_ = false;

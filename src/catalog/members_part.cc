@@ -256,11 +256,16 @@ bool MembersPart::on_remove(const Call& call, const wire::RemoveLives& remove,
     inquire(call, lives, timeout / 2);
     return true;
   }
-  // The driver of a job that has outlasted its node's life may have gone on anywhere.
   const Life* last = at(remove.address);
-  const std::string jobs = last == nullptr ? "" : host_.jobs().names_of_driven(last->incarnation);
-  const bool ends_jobs = last != nullptr && lives.contains(last->incarnation);
-  if (ends_jobs) host_.jobs().end_driven(last->incarnation);
+  std::set<std::uint64_t> driving;
+  std::ranges::copy_if(lives, std::inserter(driving, driving.end()), [&](std::uint64_t life) {
+    // A successor of the release before does not say whether a driver has connected to it.
+    return life == last->incarnation || last->protocol >= wire::kChecksSince;
+  });
+  const bool ends_jobs = !driving.empty();
+  if (!ends_jobs && last != nullptr) driving.insert(last->incarnation);
+  const std::string jobs = host_.jobs().names_of_driven(driving);
+  if (ends_jobs) host_.jobs().end_driven(driving);
   for (const std::uint64_t life : lives) set_fate(lives_.at(life), LifeFate::kRemoved);
   last = at(remove.address);
   if (lives.empty() && !is_repeat && remove.is_forced == 0 && last != nullptr &&

@@ -185,7 +185,7 @@ Fate SharesPart::open(const Call& call, const wire::ShareReport& report) {
   if (report.step == Step::kFound && !shares_.contains(report.share)) {
     Share& share = shares_[report.share] = {report.job, call.node, call.incarnation};
     by_job_[share.job].insert(report.share);
-    host_.jobs().note_founder(call.incarnation);
+    host_.jobs().note_founder(call.incarnation, report.share);
     set_steward(report.share, share, call.incarnation);
   }
   Share* share = find_in(shares_, report.share);
@@ -346,8 +346,10 @@ void SharesPart::forget(OwnerId id) {
 void SharesPart::on_job_ended(JobId job) {
   while (const auto* ids = find_in(by_job_, job)) {
     const OwnerId id = *ids->begin();
-    if (const Share& share = shares_.at(id); share.steward != share.founder) {
-      for (const SessionId follower : share.followers) news_[follower].push_back({id});
+    const Share& share = shares_.at(id);
+    const SessionId* founder = host_.session_of(share.founder);
+    for (const SessionId follower : share.followers) {
+      if (founder == nullptr || follower != *founder) news_[follower].push_back({id});
     }
     forget(id);
   }

@@ -105,6 +105,7 @@ class SharesPart final : public Part {
   void tell_companions(const Call& call, std::uint64_t life);
   void tell_totals(const Call& call);
   bool hears(std::uint64_t incarnation) const;
+  bool may_hear(std::uint64_t incarnation) const;
   const Writer* closed_writer_of(const Share& share) const;
   bool may_lack_puts(OwnerId id, const Writer& writer) const;
   std::uint64_t doubt_of(OwnerId id, const Share& share) const;

@@ -23,6 +23,12 @@ bool SharesPart::hears(std::uint64_t incarnation) const {
                                    ticks_length(host_.options().timeout, kSilentAfter);
 }
 
+// Just after a start, it cannot tell who is silent.
+bool SharesPart::may_hear(std::uint64_t incarnation) const {
+  return host_.now() - loaded_at_ < ticks_length(host_.options().timeout, kAskAfter) ||
+         hears(incarnation);
+}
+
 const SharesPart::Writer* SharesPart::closed_writer_of(const Share& share) const {
   const Writer* writer = share.is_open ? &writers_.at(share.founder) : nullptr;
   return writer != nullptr && writer->closed_at != 0 ? writer : nullptr;
@@ -65,10 +71,7 @@ bool SharesPart::on_question(const Call& call, const wire::Message& request) {
         tell_those(ask.items, [this](std::uint64_t life) { return writers_.contains(life); });
       },
       [&](const wire::In<wire::AskHeard>& ask) {
-        // Just after a start, it cannot tell who is silent.
-        const bool is_new =
-            host_.now() - loaded_at_ < ticks_length(host_.options().timeout, kAskAfter);
-        tell_those(ask.items, [&](std::uint64_t life) { return is_new || hears(life); });
+        tell_those(ask.items, [this](std::uint64_t life) { return may_hear(life); });
       },
       [&](const wire::ReadShares& read) { answer(call, read); },
       [&](const wire::In<wire::AskUnfreed>& ask) { return answer(call, ask); },
@@ -86,7 +89,7 @@ void SharesPart::answer(const Call& call, const wire::In<wire::AskFrees>& ask) {
     const auto [id, known_at] = ask.items[head.done];
     Share* share = find_in(shares_, id);
     if (share == nullptr) {
-      if (known_at == wire::CatalogPosition{} ? host_.jobs().is_of_this_cluster(id)
+      if (known_at == wire::CatalogPosition{} ? host_.jobs().knows_of_founding(id)
                                               : host_.has_in_history(known_at))
         items.push_back({id});
       continue;
@@ -249,6 +252,8 @@ void SharesPart::tell_totals(const Call& call) {
   host_.jobs().for_each_living([&](const wire::JobInfo& job) {
     if (job.parent != JobId{}) return;
     wire::JobTotal total{job};
+    if (job.creator != OwnerId{} && !may_hear(host_.jobs().drivers_life(job.id)))
+      total.job.creator_node = {};
     add(job.id, total);
     for (const JobId child : host_.jobs().children_of(job.id)) add(child, total);
     if (wire::is_made_by_worker(job.id) ||

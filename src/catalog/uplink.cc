@@ -1,5 +1,7 @@
 #include "catalog/uplink.h"
 
+#include <algorithm>
+
 #include "catalog/machine.h"
 #include "catalog/streams.h"
 
@@ -65,10 +67,27 @@ void Uplink::witness(const wire::CatalogPosition& position) {
   pings_at_witness_ = pings_;
 }
 
+void Uplink::advance(const wire::CatalogPosition& to) {
+  if (to.revision <= position().revision) return;
+  if (to.epoch != position().epoch) std::shift_right(followed_.begin(), followed_.end(), 1);
+  followed_.front() = to;
+}
+
+bool Uplink::has_followed(const wire::CatalogPosition& position) const {
+  return std::ranges::any_of(followed_, [&](const wire::CatalogPosition& own) {
+    return own.epoch == position.epoch && own.revision >= position.revision;
+  });
+}
+
 Time Uplink::away_since() const {
   if (!is_connected()) return std::min(lost_at_, context_.now);
   const bool is_late = owed_since_ != kNever && owed_since_ + length_of(kAskAfter) <= context_.now;
   return is_late ? owed_since_ : kNever;
+}
+
+bool Uplink::is_given_up() const {
+  const Time since = away_since();
+  return since != kNever && gives_up_at(since) <= context_.now;
 }
 
 Time Uplink::gives_up_at(Time began) const {
@@ -175,8 +194,9 @@ void Uplink::connect() {
   }
   stage_ = Stage::kAwaitsWelcome;
   const Settings& settings = context_.settings;
-  const auto seen = std::ranges::max(position_, witnessed_, {}, &wire::CatalogPosition::revision);
+  const auto seen = std::ranges::max(position(), witnessed_, {}, &wire::CatalogPosition::revision);
   wire::CatalogHello hello{cluster_, seen, settings.incarnation, settings.self};
+  hello.followed = followed_;
   hello.timeout_ms = static_cast<std::uint32_t>(settings.timeout / std::chrono::milliseconds(1));
   wire::append(outbox(), hello);
 }
@@ -235,12 +255,12 @@ bool Uplink::on_own_message(const wire::Message& message) {
 }
 
 void Uplink::on_ping(const wire::CatalogPing& ping) {
-  (is_connected() ? position_ : offered_) = ping.position;
+  is_connected() ? advance(ping.position) : void(offered_ = ping.position);
   if (ping.number <= last_pong_) return;
   last_pong_ = ping.number;
   on_answer();
   // The next hello shows the catalog what it lacks.
-  if (last_pong_ > pings_at_witness_ && position_.revision < witnessed_.revision)
+  if (last_pong_ > pings_at_witness_ && position().revision < witnessed_.revision)
     lose(Cause::kReset);
 }
 
@@ -261,7 +281,7 @@ void Uplink::on_welcome(const wire::In<wire::CatalogWelcome>& welcome) {
   addresses_.on_welcomed(blamed_ = address_);
   cluster_ = welcome.cluster;
   protocol_ = welcome.protocol;
-  position_ = offered_;
+  advance(offered_);
   timeout_ =
       std::min(std::max(Duration(welcome.timeout), kShortestTimeout), context_.settings.timeout);
   stage_ = Stage::kConnected;

@@ -39,6 +39,7 @@ class Uplink final : public Client {
   void follow(Follower& follower) override { followers_.push_back(&follower); }
   bool is_connected() const override { return stage_ == Stage::kConnected; }
   Time away_since() const override;
+  bool is_given_up() const override;
   Time gives_up_at(Time began) const override;
   Failure failure() const override;
   Cause last_refusal() const override { return refusal_; }
@@ -48,7 +49,8 @@ class Uplink final : public Client {
   bool is_embedded() const override { return !context_.settings.catalogs; }
   std::uint64_t cluster() const override { return cluster_; }
   std::uint16_t protocol() const override { return protocol_; }
-  wire::CatalogPosition position() const override { return position_; }
+  wire::CatalogPosition position() const override { return followed_.front(); }
+  bool has_followed(const wire::CatalogPosition& position) const override;
   void witness(const wire::CatalogPosition& position) override;
 
  private:
@@ -65,6 +67,7 @@ class Uplink final : public Client {
   void pass_on(PeerId caller);
   bool on_own_message(const wire::Message& message);
   void on_ping(const wire::CatalogPing& ping);
+  void advance(const wire::CatalogPosition& to);
   void on_answer();
   void on_welcome(const wire::In<wire::CatalogWelcome>& welcome);
   void on_data(const wire::In<wire::CatalogData>& data);
@@ -83,7 +86,7 @@ class Uplink final : public Client {
   Cause refusal_ = Cause::kNone;
   std::uint16_t protocol_ = wire::kOldestProtocolVersion;
   std::uint64_t cluster_ = 0;
-  wire::CatalogPosition position_;
+  decltype(wire::CatalogHello::followed) followed_{};
   wire::CatalogPosition witnessed_;  // The latest.
   std::uint64_t pings_at_witness_ = 0;
   wire::CatalogPosition offered_;  // By a catalog that has yet to welcome this node.

@@ -160,7 +160,7 @@ void add_times(CLI::App& app, NodeOptions& options) {
   add_duration(app, "--full-timeout", options.full_timeout,
                "How long a call waits for room before StoreFull");
   add_duration(app, "--orphan-time", options.orphan_time,
-               "After this long, a silent owner's objects give way if room is short");
+               "After this long, a silent worker's objects give way if room is short");
   add_parsed(app, "--drain-time", options.drain_time, parse_duration,
              "Exit this long after SIGTERM, even with last copies; by default it stays for those")
       ->type_name("TIME");

@@ -40,7 +40,8 @@ Job to_job(const Session& session, const wire::JobTotal& total) {
           .waited = std::move(waited),
           .lost = total.lost,
           .short_of_copies = total.short_of_copies,
-          .in_doubt = total.doubts > 0};
+          .in_doubt = total.doubts > 0,
+          .lacks_driver = total.job.creator != OwnerId{} && total.job.creator_node == Address{}};
 }
 
 }  // namespace

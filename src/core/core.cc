@@ -350,7 +350,6 @@ void Core::expire_orphans_if_short() {
                         transfer_.bookings().has_waited_in_vain(patience);
   if (!is_short || !membership().is_caught_up()) return;
   transfer_.leases().expire_orphans();
-  jobs_->orphans().on_shortage();
 }
 
 bool Core::needs_ticks() const {

@@ -8,7 +8,10 @@ namespace plasmid::jobs {
 
 void Jobs::on_ended(PeerId from, const wire::Ended& ended) {
   on_job_ended(ended.job);
-  if (Share* share = cluster_.shares.find(ended.share)) end(*share);
+  if (Share* share = cluster_.shares.find(ended.share)) {
+    const bool is_proved = share->opened_at.revision <= ended.opened_by;
+    is_proved ? end(*share, ended.opened_by) : frees_.to_check().add(share->id);
+  }
   if (ended.tag != 0) cluster_.peers.send(from, wire::Recorded{ended.tag});
 }
 
@@ -28,16 +31,18 @@ void Jobs::on_job_ended(JobId job) {
 
 void Jobs::apply_ends() {
   for (; !ending_.empty() && ending_.front().first <= cluster_.context.now; ending_.pop_front()) {
-    if (Share* share = cluster_.shares.find(ending_.front().second)) end(*share);
+    if (Share* share = cluster_.shares.find(ending_.front().second))
+      end(*share, share->opened_at.revision);
   }
   for (const OwnerId id : ledger_.take_ended_shares()) {
-    if (Share* share = cluster_.shares.find(id)) end(*share);
+    if (Share* share = cluster_.shares.find(id)) end(*share, UINT64_MAX);
   }
 }
 
 // The holders hear of a job's end from the catalog. Of a share's own end only its steward does, so
 // it has that announced if it knows of a holder that has yet to obey the last frees.
-void Jobs::end(Share& share) {
+void Jobs::end(Share& share, std::uint64_t opened_by) {
+  share.ended_for = std::max(share.ended_for, opened_by);
   if (share.has_ended) return;
   cluster_.shares.mark_ended(share);
   ledger_.remove(share);
@@ -57,8 +62,7 @@ void Jobs::end(Share& share) {
   const Directory& directory = steward->second->directory();
   if (ledger_.has_ended(share.job.id) || (directory.objects() == 0 && directory.drops().idle()))
     return;
-  constexpr NumberSet::Run kAll{0, NumberSet::kWords, UINT64_MAX};
-  frees_.to_announce().add(share.id, std::span(&kAll, 1));
+  frees_.to_announce().add(share.id, std::span(&Frees::kAll, 1));
 }
 
 // The free that has ended a share may have a caller, whose word is on its way to the steward.
@@ -69,7 +73,7 @@ void Jobs::on_news(Share& share, const Frees::Runs& added, bool is_notice) {
   } else if (is_notice && steward != stewards_.end() && steward->second->objects() > 0) {
     ending_.emplace_back(cluster_.context.now + cluster_.context.length_of(kAskAfter), share.id);
   } else {
-    end(share);
+    end(share, share.opened_at.revision);
   }
 }
 

@@ -32,7 +32,7 @@ void Jobs::found(OwnerId id, const wire::JobInfo& job) {
 
 void Jobs::on_gone(OwnerId id) {
   Share* share = cluster_.shares.find(id);
-  if (share != nullptr && !share->has_ended) end(*share);
+  if (share != nullptr && !share->has_ended) end(*share, UINT64_MAX);
 }
 
 Steward* Jobs::find_steward(OwnerId share) {

@@ -46,8 +46,10 @@ void FreeReader::on_reply(const catalog::Reply& reply) {
   if (!freed) return;
   for (const wire::ShareRun& item : freed->items) {
     const auto asked = std::ranges::lower_bound(sent_, item.share, {}, &wire::StampedShare::share);
-    if (asked != sent_.end() && asked->share == item.share)
-      on_item_(item, asked->known_at != wire::CatalogPosition{});
+    const Share* share = cluster_.shares.find(item.share);
+    if (share == nullptr || asked == sent_.end() || asked->share != item.share) continue;
+    on_item_(item,
+             asked->known_at != wire::CatalogPosition{} && asked->known_at == share->opened_at);
   }
   for (const wire::StampedShare& asked : sent_ | std::views::take(follows_ ? done : 0)) {
     if (Share* share = cluster_.shares.find(asked.share)) share->has_frees = true;

@@ -92,7 +92,8 @@ class FreeWriter final : public BatchQueue {
 // Asks for all that is freed in some shares.
 class FreeReader final : public BatchQueue {
  public:
-  // The share is gone if the item says so. That is `is_proved` if the question had its opening.
+  // The share is gone if the item says so. That is `is_proved` if the question had its latest
+  // opening.
   using OnItem = std::function<void(const wire::ShareRun& item, bool is_proved)>;
 
   FreeReader(Cluster& cluster, bool follows, OnItem on_item)

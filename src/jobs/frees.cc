@@ -56,11 +56,15 @@ void Frees::sweep_some() {
 }
 
 // A catalog that was restored from a backup does not know the later shares, so its not knowing one
-// drops nothing unless it has been shown the share's opening.
+// drops nothing unless it has the share's latest opening.
 void Frees::on_item(const wire::ShareRun& item, bool is_proved, bool is_notice) {
   Share* share = cluster_.shares.find(item.share);
   if (share == nullptr || share->has_ended) return;
-  if (item.run.is_valid()) {
+  const bool is_of_all = item.is_gone() || item.run.end - item.run.first == kAll.end;
+  if (is_notice && is_of_all && share->is_described() &&
+      !cluster_.catalog.has_followed(share->opened_at)) {
+    to_check_.add(share->id);
+  } else if (item.run.is_valid()) {
     const Runs added = add(*share, std::span(&item.run, 1));
     if (!added.empty()) on_news_(*share, added, is_notice);
   } else if (item.is_gone() && is_proved) {

@@ -19,6 +19,9 @@ class Frees final : private catalog::Follower {
   // The catalog's word of new frees in a share, or with none, that the whole share is over.
   using OnNews = std::function<void(Share& share, const Runs& added, bool is_notice)>;
 
+  // Announces the end of a share.
+  static constexpr NumberSet::Run kAll{0, NumberSet::kWords, UINT64_MAX};
+
   Frees(Cluster& cluster, OnNews on_news);
 
   // Adds to the share's set, and drops those copies here. Returns what was new.

@@ -51,15 +51,16 @@ bool Jobs::record(std::span<const Ref> refs) {
 void Jobs::describe(const wire::Route& route, const wire::JobInfo& job,
                     const wire::CatalogPosition& opened_at) {
   Share& share = cluster_.shares.learn(route);
-  if (job.id == JobId{} || share.job.id != JobId{}) return;
-  share.job = job;
-  share.opened_at = opened_at;
+  if (job.id == JobId{}) return;
+  if (opened_at.revision > share.opened_at.revision) share.opened_at = opened_at;
   core_.catalog().witness(opened_at);
+  if (share.job.id != JobId{}) return;
+  share.job = job;
   cluster_.store.set_job(share.id, job.top(), job.quota);
   if (std::exchange(share.is_unknown, false) || share.has_frees) frees_.to_check().add(share.id);
   if (share.has_ended) return;
   ledger_.add(share);
-  orphans_.on_described(share);
+  uses_.on_described(share);
   apply_ends();
 }
 
@@ -323,7 +324,6 @@ void Jobs::on_time() {
   }
   if (rounds_.take_tick(now)) on_round();
   review_some_shares();
-  if (orphans_.has_work()) orphans_.drop_some();
   if (provisionals_.has_work()) provisionals_.drop_some();
   closer_.on_time();
   has_swept_ = false;
@@ -340,7 +340,7 @@ void Jobs::tick() {
   reports_.tick();
   provisionals_.tick();
   seeks_.tick();
-  orphans_.tick();
+  uses_.tick();
   missed_frees_.tick();
   agenda_.tick([this](Steward& steward) {
     Share& share = steward.share();
@@ -380,7 +380,7 @@ void Jobs::flush() {
   witness_log_.follow_drain();
   ledger_.flush();
   frees_.flush();
-  const bool needs_ticks = agenda_.needs_ticks() || orphans_.needs_ticks() ||
+  const bool needs_ticks = agenda_.needs_ticks() || uses_.needs_ticks() ||
                            missed_frees_.needs_ticks() || !calls_.empty() || seeks_.needs_ticks() ||
                            reports_.needs_ticks() || provisionals_.needs_ticks() ||
                            turns_.needs_ticks();
@@ -402,7 +402,7 @@ bool Jobs::is_flushed() const {
 }
 
 Time Jobs::deadline() const {
-  const bool has_steps = frees_.has_sweeps() || orphans_.has_work() || missed_frees_.has_work() ||
+  const bool has_steps = frees_.has_sweeps() || missed_frees_.has_work() ||
                          provisionals_.has_work() || seeks_.has_work() || !unreviewed_.empty();
   if (has_steps || view_version_ != cluster_.shares.version()) return cluster_.context.now;
   return std::min({ticks_.deadline(), rounds_.deadline(), beats_.deadline(), reports_.deadline(),
@@ -427,7 +427,7 @@ bool Jobs::is_forgotten_after_round(Share& share) {
 void Jobs::on_round() {
   ++round_count_;
   witness_log_.on_round();
-  orphans_.note_open_uses();
+  uses_.note_open_uses();
   if (!unreviewed_.empty()) return;
   for (const auto& [id, share] : cluster_.shares.all()) unreviewed_.push_back(id);
 }

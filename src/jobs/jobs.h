@@ -13,10 +13,10 @@
 #include "jobs/frees.h"
 #include "jobs/ledger.h"
 #include "jobs/missed_frees.h"
-#include "jobs/orphans.h"
 #include "jobs/reports.h"
 #include "jobs/seeks.h"
 #include "jobs/turns.h"
+#include "jobs/uses.h"
 
 namespace plasmid {
 class Core;
@@ -36,7 +36,7 @@ class Jobs {
   Closer& closer() { return closer_; }
   WitnessLog& witness_log() { return witness_log_; }
   Forwarder& forwarder() { return forwarder_; }
-  Orphans& orphans() { return orphans_; }
+  Uses& uses() { return uses_; }
   std::map<wire::Tag, Call*>& calls() { return calls_; }
 
   // The first of `count` new ids in this node's share of the job. None until that is open.
@@ -59,7 +59,7 @@ class Jobs {
   // These three require that the catalog has said so.
   void on_freed(Share& share, std::span<const NumberSet::Run> runs);
   void on_job_ended(JobId job);
-  void end(Share& share);
+  void end(Share& share, std::uint64_t opened_by);
   // Frees objects of this node's puts that have failed. Nobody has their refs, so their copies go
   // at once, unless a list might then call them lost. Those wait for the catalog, as in any free.
   void abandon(OwnerId share, std::span<const std::uint64_t> numbers);
@@ -118,7 +118,7 @@ class Jobs {
   Ledger ledger_{cluster_};
   Frees frees_{cluster_, std::bind_front(&Jobs::on_news, this)};
   MissedFrees missed_frees_{cluster_, frees_};
-  Orphans orphans_{cluster_, ledger_};
+  Uses uses_{cluster_, ledger_};
   Reports reports_{cluster_, frees_};
   Seeks seeks_{cluster_, frees_};
   Provisionals provisionals_{cluster_};

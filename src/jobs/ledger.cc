@@ -51,11 +51,7 @@ catalog::Pending Ledger::detach(JobId id, OwnerId creator, Buffer request, OnRep
 }
 
 catalog::Pending Ledger::look_up(JobId id, OnReply then) {
-  return refresh(std::span(&id, 1), std::move(then));
-}
-
-catalog::Pending Ledger::refresh(std::span<const JobId> ids, OnReply then) {
-  return watch(ids, catalog::Patience::kTimeout, std::move(then));
+  return watch(std::span(&id, 1), catalog::Patience::kTimeout, std::move(then));
 }
 
 catalog::Pending Ledger::watch(std::span<const JobId> ids, catalog::Patience patience,
@@ -77,14 +73,18 @@ catalog::Pending Ledger::watch(std::span<const JobId> ids, catalog::Patience pat
                               });
 }
 
-// A peer's word of an end may overtake the catalog's older word of a life.
 void Ledger::merge(const catalog::Reply& reply) {
-  using Fate = wire::JobState::Fate;
   const auto states = reply.as<wire::JobStates>();
   if (!states) return;
   if (std::exchange(announcements_, states->announcements) != states->announcements)
     has_missed_announcements_ = true;
-  for (const auto& [job, fate, unused_ns] : states->items) {
+  merge(states->items);
+}
+
+// A peer's word of an end may overtake the catalog's older word of a life.
+void Ledger::merge(std::span<const wire::JobState> states) {
+  using Fate = wire::JobState::Fate;
+  for (const auto& [job, fate, unused_ns] : states) {
     if (fate == Fate::kEnded) on_ended(job.id);
     if (!wire::is_made_by_worker(job.id) || has_ended(job.id)) continue;
     Entry& entry = jobs_[job.id];
@@ -153,6 +153,7 @@ void Ledger::on_catalog_notice(const wire::Message& notice) {
   if (const auto ends = notice.as<wire::JobsEnded>()) {
     for (const JobId id : ends->items) on_ended(id);
   }
+  if (const auto states = notice.as<wire::JobStates>()) merge(states->items);
   if (const auto frees = notice.as<wire::AnnouncedFrees>()) announcements_ = frees->announcements;
 }
 
@@ -160,6 +161,7 @@ void Ledger::on_catalog_notice(const wire::Message& notice) {
 void Ledger::on_catalog_connected() {
   for (const JobId id : std::views::keys(jobs_)) unasked_.insert(id);
   watches_.push_back(watch(take_some(unasked_), catalog::Patience::kForever, {}));
+  for (const auto& [driver, id] : resumed_) tell_of_driver(driver, id, true);
 }
 
 void Ledger::end_jobs_of(OwnerId creator) {
@@ -168,6 +170,9 @@ void Ledger::end_jobs_of(OwnerId creator) {
   for (auto made = made_here_.lower_bound(first); made != made_here_.upper_bound(last);
        made = made_here_.erase(made))
     end_later(made->second);
+  for (auto resumed = resumed_.lower_bound(first); resumed != resumed_.upper_bound(last);
+       resumed = resumed_.erase(resumed))
+    tell_of_driver(creator, resumed->second, false);
   taken_up_.erase(taken_up_.lower_bound(first), taken_up_.upper_bound(last));
 }
 
@@ -234,12 +239,25 @@ Duration Ledger::unused_for(JobId id) const {
   return cluster_.context.now - std::max(entry.recorded_until, entry.used_until);
 }
 
-std::vector<JobId> Ledger::unused_for_over(Duration time) const {
-  std::vector<JobId> ids;
-  for (const auto& [id, entry] : jobs_) {
-    if (entry.job && !entry.shares.empty() && unused_for(id) > time) ids.push_back(id);
-  }
-  return ids;
+void Ledger::resume(JobId id, OwnerId driver) {
+  if (!wire::is_made_by_worker(id) || has_ended(id) || !resumed_.emplace(driver, id).second) return;
+  on_use(id, driver);
+  if (cluster_.catalog.is_connected()) tell_of_driver(driver, id, true);
+}
+
+void Ledger::tell_of_driver(OwnerId driver, JobId id, bool is_connected) {
+  if (cluster_.catalog.protocol() < wire::kChecksSince) return;
+  watches_.push_back(cluster_.catalog.ask(wire::FollowDriver{driver, is_connected ? 1U : 0U},
+                                          std::array{id}, catalog::Patience::kForever, {}));
+}
+
+std::string Ledger::name_of(const wire::JobInfo& job) const {
+  const wire::JobInfo* top = living(job.top());
+  if (top == nullptr || top->creator == OwnerId{}) return job.name();
+  const Address& node = top->creator_node;
+  const bool is_gone = node == Address{} || cluster_.shares.is_absent(node) ||
+                       cluster_.roster.view().has_ended(node, top->creator);
+  return job.name() + (is_gone ? " (whose driver is gone or out of reach)" : "");
 }
 
 // A job is in use for as long as its creator is connected.
@@ -254,6 +272,8 @@ void Ledger::note_connected_creators() {
                           : job->creator_node != cluster_.context.settings.self;
   });
   for (const JobId id : std::views::values(taken_up_)) on_use(id);
+  std::erase_if(resumed_, [this](const auto& use) { return !jobs_.contains(use.second); });
+  for (const JobId id : std::views::values(resumed_)) on_use(id);
 }
 
 }  // namespace plasmid::jobs

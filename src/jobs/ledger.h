@@ -34,7 +34,6 @@ class Ledger final : private catalog::Follower {
   catalog::Pending make(const wire::JobInfo& job, OnReply then);
   catalog::Pending detach(JobId id, OwnerId creator, Buffer request, OnReply then);
   catalog::Pending look_up(JobId id, OnReply then);
-  catalog::Pending refresh(std::span<const JobId> ids, OnReply then);
 
   // A described share ends with its job.
   void add(const Share& share);
@@ -52,10 +51,10 @@ class Ledger final : private catalog::Follower {
   // A worker here has used it. On the driver's node, that may be the driver, connected again.
   void on_use(JobId id, OwnerId worker = {});
   void note_connected_creators();
-  // At most: others may have used it since the catalog last said, and its clock may have stood.
-  Duration unused_for(JobId id) const;
-  std::vector<JobId> unused_for_over(Duration time) const;
-  const std::set<OwnerId>& shares_of(JobId id) const { return jobs_.at(id).shares; }
+  // The job's driver has connected here after its node's restart.
+  void resume(JobId id, OwnerId driver);
+  // The job's name, and whether its driver is gone.
+  std::string name_of(const wire::JobInfo& job) const;
 
   // True once, if the catalog has announced frees that this node has not heard.
   bool take_missed_announcements() { return std::exchange(has_missed_announcements_, false); }
@@ -77,6 +76,9 @@ class Ledger final : private catalog::Follower {
   void on_catalog_notice(const wire::Message& notice) override;
   catalog::Pending watch(std::span<const JobId> ids, catalog::Patience patience, OnReply then);
   void merge(const catalog::Reply& reply);
+  void merge(std::span<const wire::JobState> states);
+  void tell_of_driver(OwnerId driver, JobId id, bool is_connected);
+  Duration unused_for(JobId id) const;
   void record_ends();
   Duration use_length() const { return round_length(cluster_.context.settings) * 3 / 2; }
   bool is_connected(OwnerId creator) const;
@@ -87,6 +89,7 @@ class Ledger final : private catalog::Follower {
   std::map<JobId, Entry> jobs_;
   std::set<std::pair<OwnerId, JobId>> made_here_;  // Those that end with a worker.
   std::set<std::pair<OwnerId, JobId>> taken_up_;   // Perhaps an earlier life's, and their users.
+  std::set<std::pair<OwnerId, JobId>> resumed_;    // With their drivers.
   std::set<std::pair<JobId, JobId>> children_;     // With their parents first.
   std::set<JobId> unasked_;
   std::list<catalog::Pending> watches_;

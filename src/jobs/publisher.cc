@@ -313,6 +313,9 @@ void Publisher::on_status(const wire::ShareStatus& status, Step step) {
   }
   if (own != nullptr && step != Step::kNone)
     set_phase(*own, step == Step::kClose ? Own::Phase::kClosed : Own::Phase::kOpen);
+  // A copy of the catalog from before this opening must not pass for one that knows the share.
+  if (Share* share = step == Step::kReopen ? cluster_.shares.find(status.share) : nullptr)
+    share->opened_at = cluster_.catalog.position();
   if (const auto founding = foundings_.extract(status.share))
     jobs_.found(status.share, founding.mapped());
   if (Steward* steward = jobs_.find_steward(status.share)) steward->on_lost(status.lost);

@@ -220,8 +220,7 @@ void Steward::on_lookup(const wire::In<wire::Lookup>& lookup) {
   bool has_verdict = false;
   // A share that the catalog does not know is over, unless the census finds copies of it.
   const bool knows_of_all = is_founder_ || (share_.is_unknown && !roll_.is_counting());
-  const bool lacks_frees =
-      !share_.has_frees && !is_founder_ && cluster_.catalog.away_since() == kNever;
+  const bool lacks_frees = !share_.has_frees && !is_founder_ && !cluster_.catalog.is_given_up();
   for (std::size_t i = 0; i < listings.size(); ++i) {
     const std::uint64_t number = lookup.items[i].number;
     wire::Listing& listing = listings[i];
@@ -305,7 +304,7 @@ bool Steward::on_message(const wire::Message& message) {
         roll_.is_complete() || std::ranges::all_of(locate->items, [&](std::uint64_t number) {
           return is_freed(number) || directory_.has_copy_at_hand(number);
         });
-    const bool has_frees = share_.has_frees || cluster_.catalog.away_since() != kNever;
+    const bool has_frees = share_.has_frees || cluster_.catalog.is_given_up();
     if ((knows && has_frees && !is_held() && window_.is_all()) ||
         std::ranges::all_of(locate->items, is_freed)) {
       directory_.answer(*locate, is_freed);

@@ -49,7 +49,7 @@ class Request {
     meter_ = WaitMeter::start(all, *this, message);
   }
 
-  // The job that it puts into, and the shares whose objects it names. See jobs::Orphans.
+  // The job that it puts into, and the shares whose objects it names. See jobs::Uses.
   struct Uses {
     JobId job{};
     std::vector<OwnerId> shares{};

@@ -7,6 +7,7 @@
 #include <map>
 
 #include "core/core.h"
+#include "jobs/jobs.h"
 #include "ownership/holder/shares.h"
 
 namespace plasmid {
@@ -17,7 +18,8 @@ constexpr std::size_t kNamed = 8;
 using Amounts = std::vector<std::pair<std::uint64_t, OwnerId>>;
 
 std::string name_of(const WorkerTools& tools, OwnerId owner) {
-  if (const Share* share = tools.transfer.roster().shares().find(owner)) return share->job.name();
+  if (const Share* share = tools.transfer.roster().shares().find(owner))
+    return tools.jobs->ledger().name_of(share->job);
   if (const Worker* worker = find_stable(tools.workers, owner)) {
     return worker->process() == 0 ? "datasets" : fmt::format("process {}", worker->process());
   }

@@ -157,7 +157,7 @@ bool Worker::on_job_request(const wire::Message& message) {
       },
       [&](const wire::MakeJob& make) { return start<jobs::MakeCall>(make.tag, make.job); },
       [&](const wire::In<wire::ResumeJobs>& resume) {
-        for (const JobId job : resume.items) tools_.jobs->ledger().on_use(job, id_);
+        for (const JobId job : resume.items) tools_.jobs->ledger().resume(job, id_);
       },
       [&](const wire::EndJob& end) { return start<jobs::EndCall>(end.tag, end.job); },
       [&](const wire::ListJobs& list) { return start<jobs::ListJobsCall>(list.tag); },
@@ -229,7 +229,7 @@ bool Worker::show_at_once(const wire::In<wire::Get>& get) {
   if (!tools_.admission.idle() || !Views::Booking(views_).raise_to(1, tools_.heap)) return false;
   ReadTarget target{get.items.front(), tools_.store.pin(copy->id)};
   if (!Read::shows_at_once(tools_, target)) return false;
-  if (target.ref.is_of_job()) tools_.jobs->orphans().on_use(target.ref.id.owner);
+  if (target.ref.is_of_job()) tools_.jobs->uses().on_use(target.ref.id.owner);
   Verify::take_claimed(*this, get.verify, target.ref.id);
   const std::array outcomes{wire::Outcome{views_.add(std::move(target.copy))}};
   wire::append(outbox(), wire::Got{get.tag}, outcomes);

@@ -31,7 +31,7 @@ bool Worker::start(wire::Tag tag, Arguments&&... arguments) {
   }
   request.charge(backlog, bytes);
   request.meter(tools_.meters, handling_);
-  request.uses = tools_.jobs->orphans().on_request(id_, handling_);
+  request.uses = tools_.jobs->uses().on_request(id_, handling_);
   request.start();
   return true;
 }

@@ -12,7 +12,7 @@ enum class Proof : std::uint8_t {
   kOwnerEnded,
   kDamaged,
   kUncommitted,  // No put has returned that counted on it.
-  kExpired,      // The one exception: an orphan gives way in place of a StoreFull.
+  kExpired,      // The one exception: a silent worker's object gives way in place of a StoreFull.
 };
 
 }  // namespace plasmid

@@ -26,6 +26,7 @@ struct CatalogPosition {
 // The node's first message. It sends no request until it has been welcomed.
 struct CatalogHello {
   static constexpr std::uint32_t kKind = 400;
+  static constexpr std::size_t kFirstSize = 64;
   std::uint64_t cluster;  // Zero, with `seen`, until the node has first been welcomed.
   CatalogPosition seen;
   std::uint64_t incarnation;
@@ -34,6 +35,8 @@ struct CatalogHello {
   std::uint32_t timeout_ms = 0;
   Protocols protocols{};
   std::uint32_t unused_too = 0;
+  // The node's last position in each of the epochs that it has followed, the latest first.
+  std::array<CatalogPosition, 16> followed{};
 };
 
 // Also ends a connection, with a refusal. The catalog then ignores it, and the node hangs up.

@@ -34,7 +34,7 @@ struct JobInfo {
   JobId id{};
   std::uint64_t quota = 0;  // For each node, or zero.
   OwnerId creator{};        // The connection that it ends with. Zero: it is detached.
-  Address creator_node{};
+  Address creator_node{};   // Zero if the catalog takes the driver for gone.
   std::uint16_t copies = 1;
   std::uint16_t has_default_copies = 0;  // Nobody asked for that number. See Replicate.
   std::uint16_t has_named_copies = 0;    // Only for a share: its puts have asked for their number.
@@ -76,8 +76,8 @@ struct MakeJob {
   JobInfo job;
 };
 
-// Items: jobs that the worker made before its node's restart. They are no orphans while it is
-// connected, but do not end with it. There is no reply.
+// Items: jobs that the worker made before its node's restart. It is their driver while it is
+// connected, but they do not end with it. There is no reply.
 struct ResumeJobs {
   static constexpr std::uint32_t kKind = 249;
   using Item = JobId;

@@ -24,16 +24,19 @@ struct Describe {
   static constexpr std::uint32_t kKind = 300;
   Route share;
   JobInfo job;                  // Its id is zero if the sender does not know it.
-  CatalogPosition opened_at{};  // At or after the share's opening.
+  CatalogPosition opened_at{};  // At or after the share's latest opening that the sender knows.
 };
 
 // The catalog has recorded the end of a job, or knows a share no more. The other id is zero.
 // Answered by Recorded, if there is a tag.
 struct Ended {
   static constexpr std::uint32_t kKind = 430;
+  static constexpr std::size_t kFirstSize = 24;
   Tag tag;
   JobId job;
   OwnerId share{};
+  // That catalog knew the share's openings up to this revision. It may have been an old copy.
+  std::uint64_t opened_by = UINT64_MAX;
 };
 
 // Items: objects whose free the catalog has recorded.

@@ -55,13 +55,24 @@ struct JobState {
 
   JobInfo job;  // Only the id, unless it lives.
   Fate fate = Fate::kLives;
-  std::int64_t unused_ns = 0;  // Negative while a use still counts.
+  // Always zero, which keeps a holder of release 3.0 from dropping the job's copies as orphans.
+  std::int64_t unused_ns = 0;
 };
 
+// A reply, or a notice to the watchers of jobs whose driver has changed.
 struct JobStates {
   static constexpr std::uint32_t kKind = 433;
   using Item = JobState;
   std::uint64_t announcements;  // As in AnnouncedFrees.
+};
+
+// Items: jobs whose driver has connected to the sender after its node's restart, or with no
+// `is_connected`, has ended that connection. Answered by SharesNoted.
+struct FollowDriver {
+  static constexpr std::uint32_t kKind = 800;
+  using Item = JobId;
+  OwnerId driver;
+  std::uint64_t is_connected;
 };
 
 // Answered by Watchers, also if the jobs have ended before.

@@ -4,7 +4,7 @@ import json
 
 import plasmid
 from plasmid import Job
-from plasmid._native import find_job, format_size
+from plasmid._native import find_job, format_size, jobs_without_drivers
 from plasmid.commands.common import accept_loss, copy_count, node_parser, utf8
 
 JOB_HELP = "a job's id, or its label if no other job has that"
@@ -44,7 +44,8 @@ def jobs(argv: list[str]) -> int:
         if args.accept_loss is not None:
             job = job_named(store, args.accept_loss)
             accept_loss(store, lambda: store.refs(job))
-        (_print_json if args.json else _print_table)(store.jobs())
+        living = store.jobs()
+        _print_json(living) if args.json else _print_table(living, jobs_without_drivers(store))
     return 0
 
 
@@ -65,7 +66,7 @@ def job_named(store: plasmid.Store, name: str) -> Job:
     return Job(*find_job(store, name))
 
 
-def _print_table(living: list[Job]) -> None:
+def _print_table(living: list[Job], driverless: list[int]) -> None:
     print(_ROW.format("JOB", "OBJECTS", "SIZE", "MOVED", "COPIES", "QUOTA", "DETACHED", "LABEL"))
     for job in living:
         sizes = map(format_size, (job.bytes, job.moved_bytes))
@@ -78,6 +79,8 @@ def _print_table(living: list[Job]) -> None:
         lacks += ["the last puts of a node that went may be lost"] * job.in_doubt
         if lacks:
             print(f"{'':16}  {', '.join(lacks)}")
+        if job._job_id in driverless:
+            print(f"{'':16}  its driver is gone or out of reach; --end frees its objects")
         longest = sorted(job.waited.items(), key=lambda wait: -wait[1])
         if waits := [f"{seconds:,.2f} s for {why}" for why, seconds in longest if seconds >= 0.005]:
             print(f"{'':16}  waited {', '.join(waits)}")

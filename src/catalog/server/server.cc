@@ -153,7 +153,9 @@ class Server final : private Reloader::Host, private os::Poller::Handler {
     log::warn(
         "catalog_old",
         machine_.history().is_outdated
-            ? "a node has seen more than is stored, so this copy will never serve again"
+            ? "more was confirmed than is stored, so this copy will never serve again"
+        : disputer->port == 0
+            ? "the rows lack what this catalog has confirmed; nobody is served from them"
             : "a node has followed another copy of this catalog; nobody is served while it runs",
         {{"node", disputer->port == 0 ? "" : disputer->to_string()}});
   }

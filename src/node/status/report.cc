@@ -8,6 +8,7 @@
 #include <nlohmann/json.hpp>
 
 #include "catalog/enrolment.h"
+#include "jobs/jobs.h"
 #include "os/process.h"
 #include "ownership/holder/shares.h"
 
@@ -50,7 +51,7 @@ void add_owners(const Core& core, Snapshot& snapshot) {
   for (const Store::Share& share : shares) {
     Snapshot::Owner& owner = snapshot.owners.emplace_back(Snapshot::Owner{share});
     if (const auto* job = find_in(jobs, share.owner)) {
-      owner.job = job->second->name();
+      owner.job = core.tools().jobs->ledger().name_of(*job->second);
     } else if (core.workers().contains(share.owner)) {
       owner.node = core.context().settings.self;
     } else if (const auto node = transfer.leases().node_of(share.owner)) {

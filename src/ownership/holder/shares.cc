@@ -187,14 +187,17 @@ void Shares::describe_to(PeerId peer, const Share& share) {
     described_ = {};
     describe_again_at_ = context_.now + context_.settings.timeout;
   }
-  if (!share.is_described() || !described_.emplace(peer, share.id).second) return;
+  if (!share.is_described()) return;
+  const std::uint64_t opening = share.opened_at.revision;
+  const auto [told, is_new] = described_.try_emplace({peer, share.id}, opening);
+  if (!is_new && std::exchange(told->second, opening) == opening) return;
   if (share.has_ended) return send_description(peer, share);
   peers_.send_with_next(peer, wire::Describe{share.route(), share.job, share.opened_at});
 }
 
 // A description alone would tell of an ended job as of a living one.
 void Shares::send_description(PeerId peer, const Share& share) {
-  if (share.has_ended) return peers_.send(peer, wire::Ended{0, {}, share.id});
+  if (share.has_ended) return peers_.send(peer, wire::Ended{0, {}, share.id, share.ended_for});
   peers_.send(peer, wire::Describe{share.route(), share.job, share.opened_at});
 }
 

@@ -38,7 +38,8 @@ struct Share {
   const OwnerId id;
   Address owner_node;                 // It changes only from a stand-in to the real address.
   wire::JobInfo job{};                // Its id is zero until some node has described the share.
-  wire::CatalogPosition opened_at{};  // Or later. It comes with the description.
+  wire::CatalogPosition opened_at{};  // The latest opening known here, from a description.
+  std::uint64_t ended_for = 0;        // The end holds for all openings up to this revision.
   bool has_ended = false;             // With its job, or since all its objects are freed.
   bool is_unknown = false;            // To the catalog, though one of its members has made it.
   bool has_frees = false;             // The catalog has told this node all of them, and goes on to.
@@ -49,7 +50,7 @@ struct Share {
   Set<std::uint64_t> provisional;  // Copies of puts that may yet fail. See jobs/commits.h.
   std::optional<std::uint64_t> check_round;  // The PromotionGate's, until it is sent.
   int idle_rounds = 0;
-  std::uint64_t last_request = 0;  // That named it, as jobs::Orphans counts them.
+  std::uint64_t last_request = 0;  // That named it, as jobs::Uses counts them.
   PeerId unreached = kSelf;        // A silent steward, in whose place this node acts.
   // The steward that last had a cached copy here made a primary, and when.
   PeerId promoted_by{};
@@ -201,7 +202,7 @@ class Shares {
   std::uint64_t stranger_changes_ = 0;
   Map<Address, PeerId> heirs_;  // Of absent nodes, as of that version.
   std::uint64_t heirs_version_ = 0;
-  Set<std::pair<PeerId, OwnerId>> described_;
+  Map<std::pair<PeerId, OwnerId>, std::uint64_t> described_;  // With the opening's revision.
   Time doubted_at_ = Time::min();  // When a piece last came that proved nothing.
   Time describe_again_at_ = Time::min();
   bool are_records_handed_on_ = true;

@@ -121,19 +121,3 @@ def test_a_job_in_use_is_no_orphan_on_any_node(start_cluster, background, use):
         user.put(b"GATTACA", job=job) if use == "put" else user.get(argument).release()
         time.sleep(0.05)
     assert isinstance(rival.exception(), plasmid.StoreFull) and holder.contains(result)
-
-
-def test_the_job_of_a_vanished_creator_gives_way_after_the_orphan_time(start_cluster):
-    options = {"store": "4MiB", "orphan_time": TIMEOUT, "full_timeout": 32}
-    cluster = start_cluster(3, timeout=TIMEOUT, **options)
-    driver, worker, other = (cluster.connect(index) for index in range(3))
-    job, lasting = driver.job("driven", copies=1), driver.job("lasting", detached=True)
-    orphan = worker.put(bytes(2 * MIB), job=job)
-    ref = worker.put(b"reference", job=lasting)
-    cluster.nodes[0].kill()
-    time.sleep(3 * TIMEOUT)
-    assert worker.refs(job) == [orphan] and worker.contains(orphan)
-    worker.put(bytes(3 * MIB))
-    with pytest.raises(plasmid.ObjectLost):
-        other.get(orphan)
-    assert other.get(ref) == b"reference"

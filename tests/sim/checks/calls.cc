@@ -131,9 +131,6 @@ void Calls::add_item(Call& call, const ObjectId& id, NodeId reader) {
         object.owner.job != nullptr && primaries_.was_draining(call.node, kNever);
   }
   if (call.kind == Call::Kind::kGet || call.is_sending()) catalog_.presence(object, reader);
-  const bool is_a_use = call.kind == Call::Kind::kGet || call.kind == Call::Kind::kSeal ||
-                        call.kind == Call::Kind::kPush;
-  if (is_a_use && object.owner.job != nullptr) object.owner.job->used_at[call.node] = run_.now();
 }
 
 void Calls::on_put(Call& call, const Ref& ref) {

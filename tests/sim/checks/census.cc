@@ -52,10 +52,7 @@ void Census::on_vanished(Presence& presence) {
   const Duration silence =
       outages_.longest_break(object.path_to_owner(presence.node), run_.now() - slack);
   const JobRecord* job = object.owner.job;
-  const bool is_orphan = job == nullptr
-                             ? silence >= run_.scenario.orphan_time - slack
-                             : job->creator != nullptr &&
-                                   outages_.may_have_orphaned({presence.node, job->creator->node});
+  const bool is_orphan = job == nullptr && silence >= run_.scenario.orphan_time - slack;
   // A node frees the objects of a put that has failed, before its worker hears of that.
   if (job != nullptr && !object.is_saved) return;
   // Its put has returned without it, and no worker has seen it. JobChecks sees to it that enough

@@ -6,19 +6,6 @@
 namespace plasmid::sim {
 namespace {
 
-// A use counts if its node could have been asked, or had the time to tell others.
-bool was_lately_used(const World& world, const JobRecord& job) {
-  const Time now = world.run.now();
-  const Duration timeout = world.run.scenario.timeout;
-  return std::ranges::any_of(job.used_at, [&](const auto& use) {
-    const auto [user, when] = use;
-    if (when <= now - world.run.scenario.orphan_time) return false;
-    return !world.outages.has_lasting_cut() &&
-           world.outages.last_broken({user, user}, when + (timeout / 2)) < when &&
-           !world.outages.was_hindered(user, when, when + (timeout / 2));
-  });
-}
-
 // The Census judges the length of a worker's silence.
 bool may_expire(const World& world, const Presence& holder) {
   const Run& run = world.run;
@@ -26,12 +13,7 @@ bool may_expire(const World& world, const Presence& holder) {
   const bool may_be_short = !run.scenario.is_roomy() || world.room_demanded_at >= lately ||
                             world.outages.was_short_of_heap(holder.node, lately);
   const Owner& owner = holder.object.owner;
-  if (!may_be_short || owner.job == nullptr) return may_be_short && owner.node != holder.node;
-  const Owner* creator = owner.job->creator;
-  if (creator == nullptr || was_lately_used(world, *owner.job)) return false;
-  return creator->ended <= run.now() - run.scenario.orphan_time ||
-         world.outages.longest_break({holder.node, creator->node}, lately) >=
-             run.scenario.orphan_time;
+  return may_be_short && owner.job == nullptr && owner.node != holder.node;
 }
 
 // If its put has returned, that was without this copy, which nobody has read.

@@ -33,6 +33,7 @@ enum class Kind : std::uint8_t {
   kJobAmbush,       // The same, before the calls and faults of kJobs.
   kDetachedLimits,  // As kDetached, in racks, on slow cores or with a scarce heap.
   kDatasetSpills,   // Datasets, in stores that hold only a few of them, and with disks.
+  kOldCatalog,      // As kJobs, after a catalog has been restored from a copy.
 };
 
 struct KindOfSeed {
@@ -69,6 +70,7 @@ inline constexpr std::array kKinds = std::to_array<KindOfSeed>({
     {"job-ambush", 10},
     {"detached-limits", 20},
     {"dataset-spills", 0},
+    {"old-catalog", 25},
 });
 
 inline constexpr std::uint64_t kSeedsOfKind = 1'000'000'000;

@@ -156,7 +156,7 @@ void draw_jobs(Scenario& scenario, Dice& dice, std::uint64_t roll) {
 
 // The cases of room need small stores, and those of silent creators a short orphan time.
 void draw_job_case(Scenario& scenario, Dice& dice, std::uint64_t roll) {
-  if (scenario.kind == Kind::kJobAmbush) roll = 50;
+  if (scenario.kind != Kind::kJobCases) roll = 50;
   const std::uint64_t store = roll < 10 ? dice.spread(256 * kKiB, 2 * kMiB) : Scenario::kRoomyStore;
   draw_script(scenario, dice, static_cast<NodeId>(dice.between(6, 8)), store);
   scenario.orphan_time = (roll >= 90 ? 8 : 3600) * scenario.timeout;
@@ -177,6 +177,10 @@ Shape ordinary_shape(std::uint64_t roll) {
                      : Shape::kMixed;
 }
 
+void draw_rivals(Scenario& scenario, Dice& dice, NodeId nodes) {
+  draw_script(scenario, dice, nodes, dice.spread(256 * kKiB, 2 * kMiB));
+}
+
 void draw_kind(Scenario& scenario, Dice& dice, Kind kind, std::uint64_t roll) {
   const Shape unscripted = roll < 15 ? Shape::kSwarm : roll < 30 ? Shape::kCrumbs : Shape::kMixed;
   const auto nodes = [&](NodeId least, NodeId most) {
@@ -193,10 +197,8 @@ void draw_kind(Scenario& scenario, Dice& dice, Kind kind, std::uint64_t roll) {
     case Kind::kMixedGather:
       return draw_long_call(scenario, dice);
     case Kind::kRivalPuts:
-    case Kind::kRivalScatters: {
-      const NodeId count = nodes(2, 4);
-      return draw_script(scenario, dice, count, dice.spread(256 * kKiB, 2 * kMiB));
-    }
+    case Kind::kRivalScatters:
+      return draw_rivals(scenario, dice, nodes(2, 4));
     case Kind::kLastCopies:
       return draw_script(scenario, dice, 7, dice.spread(256 * kKiB, 2 * kMiB));
     case Kind::kScarceHeap:
@@ -220,6 +222,7 @@ void draw_kind(Scenario& scenario, Dice& dice, Kind kind, std::uint64_t roll) {
       return draw_jobs(scenario, dice, roll);
     case Kind::kJobCases:
     case Kind::kJobAmbush:
+    case Kind::kOldCatalog:
       return draw_job_case(scenario, dice, roll);
     case Kind::kRareAmbush:
       return draw_rare_ambush(scenario, dice, roll);

@@ -41,7 +41,7 @@ struct Scenario {
   }
   bool is_of_jobs() const {
     return kind == Kind::kJobs || kind == Kind::kJobCases || kind == Kind::kDatasetWaves ||
-           kind == Kind::kJobAmbush;
+           kind == Kind::kJobAmbush || kind == Kind::kOldCatalog;
   }
   bool has_some_detached() const {
     return kind == Kind::kDetached || kind == Kind::kDetachedLimits;

@@ -1,4 +1,6 @@
-// Absences of longer than --orphan-time: of a job's creator, and of holders that miss its end.
+// Long absences: of a job's creator, of holders that miss its end, and of all who could expose an
+// old copy of the catalog.
+#include "catalog/machine.h"
 #include "sim/engine/describe.h"
 #include "sim/seeds/script.h"
 
@@ -33,7 +35,7 @@ class Absences : Script {
     workload_.release_views();
     run_.advance(2 * orphan_time_);
     demand_room();
-    require(objects, false, "a shortage of room has spared the orphan");
+    require(objects, true, "a job that nobody uses has lost");
     JobNews::on_end_asked(job);
   }
 
@@ -74,6 +76,40 @@ class Absences : Script {
     worker_on(user_).get(gone);
     worker_on(user_).get(kept);
     worker_on(dice_.among({user_, home_})).jobs().list();
+  }
+
+  // The later puts go into the same opening of the share, into a further one, or into a new share.
+  void old_catalog_is_believed() {
+    JobRecord& job = make_job(true);
+    const Objects earlier = put(job);
+    run_.advance(dice_.among({tick_, 2 * timeout_, 2 * timeout_}));
+    const catalog::Rows backup = world_.catalog_host.disk;
+    if (dice_.one_in(4)) restart(putter_);
+    const Objects later = put(job);
+    const catalog::Rows latest = world_.catalog_host.disk;
+    Outage& distrust = world_.outages.begin({Outage::Kind::kStopped, run_.scenario.catalog()});
+    if (dice_.one_in(2)) silence(home_, dice_.up_to(4 * timeout_));
+    faults_.kill(putter_, Faults::kNeverReturns);
+    faults_.restore_catalog(backup, tick_);
+    run_.advance(dice_.up_to(2 * timeout_));
+    worker_on(user_).free(earlier);
+    run_.advance(8 * timeout_);
+    worker_on(dice_.among({user_, spare_})).get(later);
+    run_.advance(2 * timeout_);
+    require(later, true, "an old catalog has cost");
+    // The operator goes back to the latest copy, unless others have come to depend on the old one.
+    const catalog::Machine& old = *world_.catalog_host.machine();
+    if (old.history().is_outdated) {
+      faults_.restore_catalog(latest, tick_);
+    } else if (old.disputer()) {
+      for (NodeId node = 0; node < machines_.size(); ++node) {
+        if (machines_[node]) faults_.kill(node, tick_);
+      }
+    }
+    run_.advance(3 * timeout_);
+    world_.outages.end(distrust);
+    if (machines_[user_]) worker_on(user_).jobs().end(job);  // A violation stops the clock.
+    run_.advance(2 * timeout_);
   }
 
  private:
@@ -131,5 +167,7 @@ void play_long_absence(const Stage& stage) {
   stage.world.run.dice.one_in(2) ? absences.job_is_used_without_its_creator()
                                  : absences.holders_miss_an_end_and_frees();
 }
+
+void play_old_catalog(const Stage& stage) { Absences(stage).old_catalog_is_believed(); }
 
 }  // namespace plasmid::sim

@@ -37,6 +37,8 @@ class Faults {
   // Kills all its nodes, or cuts its uplink.
   void fail_rack(RackId rack, bool kills, Duration length);
   void slow_down(NodeId node, std::uint64_t bytes_per_second, Duration length);
+  // It is killed, and starts `length` later with those rows, whoever may know better.
+  void restore_catalog(catalog::Rows rows, Duration length);
   void damage(Presence& presence);
   void fail_disk(NodeId node, std::uint64_t Drive::* which, std::uint64_t jobs, Duration length);
 

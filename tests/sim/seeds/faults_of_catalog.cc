@@ -61,6 +61,13 @@ void Faults::fill_catalogs_disk(Duration length) {
   stop_catalog(length, [this] { world_.catalog_host.is_disk_full = false; });
 }
 
+void Faults::restore_catalog(catalog::Rows rows, Duration length) {
+  run_.note("FAULT the catalog is restored from a copy");
+  world_.catalog_host.kill(false);
+  world_.catalog_host.disk = std::move(rows);
+  stop_catalog(length, [this] { world_.catalog_host.start(); });
+}
+
 // The right directory comes back in the end. Nobody can know an old one for what it is unless a
 // node that has seen more reaches it, so if none does, the operator notices before it opens. Nor
 // does he let a new node into the cluster that a new directory has begun.

@@ -267,17 +267,9 @@ class JobCases : Script {
     require_copies(objects, "silence has ended");
     run_.advance(3 * timeout_);
     require_copies(objects, "there is room, and nobody has");
-    // These stores only claim to be short, so a repair may bring a copy just as that ends.
-    const Time last_chance = run_.now() + (timeout_ / 2) - (2 * tick_);
-    const auto has_outlasted = [&](const Presence& at) {
-      return at.is_visible() && at.stays.back().begin < last_chance;
-    };
     demand_room();
+    require_copies(objects, "a shortage of room has taken");
     JobNews::on_end_asked(job);
-    for (const Object* object : objects) {
-      if (object->count_holders(has_outlasted) > 0)
-        run_.violate("job case", "an orphan has outlasted a shortage of room");
-    }
     worker_on(reader_).jobs().list();
     start_put(job, reader_);
   }

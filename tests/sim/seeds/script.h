@@ -64,6 +64,8 @@ void shake_membership(const Stage& stage);
 void play_job_case(const Stage& stage);
 // A job's creator, or its holders, are away for longer than --orphan-time.
 void play_long_absence(const Stage& stage);
+// The catalog is restored from a copy, while those who know better are dead or silent.
+void play_old_catalog(const Stage& stage);
 // A coincidence around a change of a job's steward or recorders.
 void lay_job_ambush(const Stage& stage);
 // An all-to-all gather on too few cores.

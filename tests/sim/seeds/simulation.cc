@@ -79,6 +79,7 @@ class Simulation {
       Upheavals(world_, machines_, faults_).await_agreement("view joins", 3 * scenario_.timeout);
     if (scenario_.kind == Kind::kJobCases) play_job_case(stage);
     if (scenario_.kind == Kind::kJobAmbush) lay_job_ambush(stage);
+    if (scenario_.kind == Kind::kOldCatalog) play_old_catalog(stage);
   }
 
   // Also restarts the nodes that are still leaving.

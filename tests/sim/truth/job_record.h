@@ -34,7 +34,6 @@ struct JobRecord {
   const News* ended = nullptr;
   std::vector<Object*> objects{};
   std::map<std::string, std::vector<Object*>> keys{};  // All that were put under each.
-  std::map<NodeId, Time> used_at{};  // When each node last took a put, get or push.
 };
 
 }  // namespace plasmid::sim

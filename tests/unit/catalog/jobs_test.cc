@@ -137,18 +137,12 @@ TEST_F(CatalogJobs, ThatABackupLacksHaveNotEnded) {
   EXPECT_EQ(watch(2, question).fate, JobFate::kUnknown);
 }
 
-TEST_F(CatalogJobs, AgeOnlyWhileTheCatalogRunsAndHears) {
+TEST_F(CatalogJobs, AreAlwaysInUseToAHolderOfTheReleaseBefore) {
   make(kJob, 1);
   for (int step = 0; step < 20; ++step) {
     now_ += kTimeout / 2;
-    watch(2, {kJob});
+    EXPECT_EQ(watch(2, {kJob}).unused_ns, 0);
   }
-  EXPECT_EQ(watch(2, {kJob}).unused_ns, 9 * kUse);
-  now_ += 100 * kTimeout;
-  EXPECT_EQ(watch(2, {kJob}).unused_ns, 9 * kUse);
-  restart();
-  EXPECT_THAT(watch(2, {kJob}).unused_ns, testing::AllOf(testing::Gt(0), testing::Le(9 * kUse)));
-  EXPECT_EQ(watch(2, {kJob, {}, 1}).unused_ns, -kUse);
 }
 
 TEST_F(CatalogJobs, AnnouncementsShareMessagesAndAreCounted) {

@@ -139,6 +139,32 @@ TEST_F(CatalogShares, AShareOfANodeThatWasNeverAdmittedIsNotForeignOnceItIsForgo
   EXPECT_TRUE(is_foreign(wire::share_of(wire::first_number_of(kOther), 1)));
 }
 
+TEST_F(CatalogShares, AnOldCopyCallsOnlyThoseSharesGoneWhoseFoundingItHas) {
+  const OwnerId earlier = wire::share_of(wire::first_number_of(kFounder), 1);
+  const OwnerId later = wire::share_of(wire::first_number_of(kFounder) + 1, 1);
+  catalog_.admit(node(1), kFounder, now_);
+  publish(earlier, Step::kFound);
+  publish(earlier, Step::kClose);
+  nodes_.clear();
+  catalog_.start(now_);
+  const auto gone =
+      ask_for<wire::FreedNumbers>(kOther, encoded(wire::AskFrees{}, {{earlier}, {later}}));
+  ASSERT_THAT(gone.items, testing::SizeIs(1));
+  EXPECT_EQ(gone.items[0].share, earlier);
+}
+
+TEST_F(CatalogShares, EveryFollowerHearsOfTheEndOfAJobWhoseFounderIsHeard) {
+  constexpr JobId kJob{7};
+  ask(kFounder, encoded(wire::RecordJob{{kJob}, 1, 0}));
+  Buffer items = encoded(wire::Company{});
+  wire::append(items, wire::ShareReports{},
+               std::array{wire::ShareReport{kOneCopy, kJob, Step::kFound}});
+  ask(kFounder, encoded(wire::Publish{1, checksum_of({})}, items));
+  ask(kOther, encoded(wire::AskFrees{1}, {{kOneCopy}}));
+  ask(kFounder, encoded(wire::RecordEnds{}, {kJob}));
+  EXPECT_TRUE(take<wire::FreedNumbers>(nodes_[kOther].notices).at(0).items.at(0).is_gone());
+}
+
 TEST_F(CatalogShares, AFreeOutlastsALaterPublicationAndARestart) {
   publish(kTwoCopies, Step::kFound);
   free(kTwoCopies, NumberSet::between(5, 7));

@@ -296,6 +296,65 @@ TEST_F(Spine, ARestoredCatalogIsRefusedThoughNewNodesHavePushedItsRevisionOn) {
   EXPECT_TRUE(newcomer.uplink.is_connected());
 }
 
+TEST_F(Spine, ACopyFromManyStartsAgoIsOldForGood) {
+  commit();
+  const Rows backup = catalog_.disk;
+  for (int i = 0; i < 4; ++i) {
+    commit();
+    pass(kTicksPerTimeout);
+    restart();
+  }
+  restart(backup);
+  pass(2);
+  EXPECT_TRUE(catalog_.machine().history().is_outdated);
+}
+
+TEST_F(Spine, ANodeThatHasFollowedAnOldCopyFurtherDoesNotRuinTheLatest) {
+  const Rows backup = catalog_.disk;
+  commit();
+  pass(kTicksPerTimeout);
+  const Rows latest = catalog_.disk;
+  first_.uplink.set_addresses({});
+  restart(backup);
+  LoneNode& astray = add_node();
+  for (int i = 0; i < 5; ++i) commit();
+  pass(kTicksPerTimeout);
+
+  first_.uplink.set_addresses(std::array{TestCatalog::address()});
+  restart(latest);
+  pass(2);
+  EXPECT_EQ(astray.uplink.last_refusal(), Cause::kCatalogOld);
+  astray.uplink.set_addresses({});
+  restart();
+  pass(4);
+  EXPECT_TRUE(first_.uplink.is_connected());
+}
+
+TEST_F(Spine, RowsThatGoBackUnderADeposedLeaderAreRefusedByItAndByItsNodes) {
+  const Rows backup = catalog_.disk;
+  commit();
+  pass(kTicksPerTimeout);
+  const wire::CatalogPosition seen = first_.uplink.position();
+  catalog_.machine().unload();
+  pass(2);
+  EXPECT_EQ(first_.uplink.position(), seen);
+  ASSERT_TRUE(catalog_.machine().load(backup));
+  EXPECT_TRUE(catalog_.machine().disputer());
+  restart(backup);
+  pass(4);
+  EXPECT_EQ(first_.uplink.last_refusal(), Cause::kCatalogOld);
+}
+
+TEST_F(Spine, ALeaderThatLostOnlyAnUnconfirmedCommitLeadsAgain) {
+  commit();
+  catalog_.machine().stamp();
+  std::ignore = catalog_.machine().take_round();
+  catalog_.machine().unload();
+  ASSERT_TRUE(catalog_.machine().load(catalog_.disk));
+  pass(4);
+  EXPECT_TRUE(first_.uplink.is_connected());
+}
+
 TEST_F(Spine, ADirectoryThatWasMadeAnewIsRefused) {
   Rows other;
   Machine::first_batch(77).apply_to(other);

@@ -40,6 +40,17 @@ TEST_F(EndedJobs, ALateReaderIsToldOfTheEnd) {
   EXPECT_EQ(take<wire::Ended>(sent_to(2)).at(0).share, share);
 }
 
+TEST_F(EndedJobs, APeersWordEndsAShareOnlyIfItCoversTheLatestOpening) {
+  const wire::Route route{OwnerId{0x4201}, node(2), RefKind::kOfJob};
+  const wire::JobInfo job{kStandingJob};
+  hear(2, encoded(wire::Describe{route, job, {77, 5}}));
+  hear(2, encoded(wire::Describe{route, job, {77, 9}}));
+  hear(3, encoded(wire::Ended{0, {}, route.owner, 5}));
+  EXPECT_FALSE(shares_.find(route.owner)->has_ended);
+  hear(3, encoded(wire::Ended{0, {}, route.owner, 9}));
+  EXPECT_TRUE(shares_.find(route.owner)->has_ended);
+}
+
 TEST_F(EndedJobs, AreNotRevivedAfterAnyTimeOrAnyNumberOfOthers) {
   const Run first = run_a_job();
   for (int i = 0; i < 2000; ++i) run_a_job();
