@@ -10,7 +10,8 @@ Status: fixed.
 
 **Fix.** Each opening renews the share's position, which goes with the next description to each holder. A reply ends a share only if its question had that position, a notice only if the node has followed the catalog past it, and a peer's word only if it covers that opening. Otherwise the node asks the catalog.
 The catalog records the highest share number that each incarnation has founded. It calls a higher one gone only if that incarnation has ended, or has been welcomed since the catalog's start.
+That was not enough: in 10 of 79 seeds the old copy forgot the reopened share, and a reader that reached no holder called its later objects freed. So the catalog also keeps an empty share until it has heard the founder since its start.
 
 **Test.** The simulator's `old-catalog` seeds, `EndedJobs.APeersWordEndsAShareOnlyIfItCoversTheLatestOpening` and `CatalogShares.AnOldCopyCallsOnlyThoseSharesGoneWhoseFoundingItHas`.
 
-**Cost.** One more row in the commit that founds a share, and one description for each holder and opening. A freed object whose founder vanished before the upgrade may give `ObjectLost`.
+**Cost.** An empty share of a founder that vanished before the catalog's last start keeps its rows until its job ends. One more row in the commit that founds a share, and one description for each holder and opening. A freed object whose founder vanished before the upgrade may give `ObjectLost`.

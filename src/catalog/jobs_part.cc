@@ -144,7 +144,7 @@ bool JobsPart::on_request(const Call& call, const wire::Message& request) {
       [&](const wire::In<wire::FollowDriver>& news) { follow_driver(call, news); },
       [&](const wire::In<wire::WatchJobs>& ask) {
         if (ask.items.size() > wire::kMostJobsAtOnce) return false;
-        unheard_.erase(call.incarnation);
+        if (unheard_.erase(call.incarnation) > 0) host_.shares().on_first_heard(call.incarnation);
         nodes_.emplace(call.session, call.node);
         std::vector<wire::JobState> states;
         for (const wire::JobQuestion& question : ask.items) states.push_back(watch(call, question));

@@ -32,6 +32,8 @@ class JobsPart final : public Part {
   bool is_of_this_cluster(JobId job);
   // Whether its founding is in this history. An old copy of the catalog lacks the later ones.
   bool knows_of_founding(OwnerId share);
+  // It may have seen more than this history has.
+  bool is_unheard(std::uint64_t incarnation) const { return unheard_.contains(incarnation); }
   void note_founder(std::uint64_t incarnation, OwnerId share);
   // The incarnation that its driver last connected to, or zero. REQUIRES: a worker has made it.
   std::uint64_t drivers_life(JobId id) const { return jobs_.at(id).maker; }

@@ -74,6 +74,11 @@ bool SharesPart::load(Table table, FieldReader& key, FieldReader& value) {
 
 void SharesPart::on_loaded() {
   loaded_at_ = host_.now();
+  for (const auto& [id, share] : shares_) {
+    if (share.is_open || share.numbers.live() > 0) continue;
+    (host_.jobs().is_unheard(share.founder) ? spared_[share.founder] : changed_).insert(id);
+  }
+  settle();
   host_.members().on_change([this](const MembersPart::Life& life) {
     if (life.fate == wire::LifeFate::kLeft || life.fate == wire::LifeFate::kEnded)
       on_life_ended(life.incarnation);
@@ -298,7 +303,8 @@ std::vector<OwnerId> SharesPart::free(std::span<const wire::ShareRun> runs) {
 }
 
 // A founder that is only silent may have saved more. So may one that has ended, if it has left a
-// doubt, accepted or not. To forget their share would destroy those objects.
+// doubt, accepted or not. To forget their share would destroy those objects. If this
+// is an old copy, a founder that has not been heard since the start may have opened it again.
 void SharesPart::settle() {
   while (!changed_.empty()) {
     const OwnerId id = *changed_.begin();
@@ -307,7 +313,10 @@ void SharesPart::settle() {
     const bool is_over =
         !share.is_open || (writer != nullptr && writer->has_ended && !may_lack_puts(id, *writer) &&
                            share.steward != share.founder && share.counts.objects == 0);
-    if (is_over && share.numbers.live() == 0) {
+    const bool is_empty = is_over && share.numbers.live() == 0;
+    const bool is_spared = is_empty && host_.jobs().is_unheard(share.founder);
+    if (is_spared) spared_[share.founder].insert(id);
+    if (is_empty && !is_spared) {
       for (const SessionId follower : share.followers) news_[follower].push_back({id});
       forget(id);
     } else {
@@ -363,6 +372,16 @@ void SharesPart::on_life_ended(std::uint64_t incarnation) {
   found->second.has_ended = true;
   changed_writers_.insert(incarnation);
   changed_.insert(found->second.shares.begin(), found->second.shares.end());
+  settle();
+}
+
+void SharesPart::on_first_heard(std::uint64_t incarnation) {
+  const auto spared = spared_.find(incarnation);
+  if (spared == spared_.end()) return;
+  for (const OwnerId id : spared->second) {
+    if (shares_.contains(id)) changed_.insert(id);
+  }
+  spared_.erase(spared);
   settle();
 }
 

@@ -27,6 +27,7 @@ class SharesPart final : public Part {
   void on_job_ended(JobId job);
   // On proof that the incarnation will never run again.
   void on_life_ended(std::uint64_t incarnation);
+  void on_first_heard(std::uint64_t incarnation);
   // Zero if the object is freed.
   JobId job_of_unfreed(const ObjectId& object) const;
   // REQUIRES: the runs are valid, and the saved ones below wire::kFirstDoubt.
@@ -122,6 +123,7 @@ class SharesPart final : public Part {
   std::set<std::uint64_t> changed_writers_;
   // These are not stored.
   Time loaded_at_{};
+  Map<std::uint64_t, std::set<OwnerId>> spared_;  // Empty shares, by their unheard founder.
   Map<SessionId, Set<OwnerId>> followed_;
   std::map<SessionId, std::vector<wire::ShareRun>> news_;
   std::map<SessionId, std::vector<OwnerId>> recounts_;
