@@ -243,13 +243,23 @@ bool Search::has_lost_steward(Time since) const {
          context.tick_at(since) + Detector::kPatience <= context.ticks;
 }
 
+// It answers, but cannot tell, and every holder that it names has had the call's whole time. So it
+// is for a gather's later slice, which must not wait anew.
+bool Search::has_outwaited_steward(Time since) const {
+  const auto has_timed_out = [&](const auto& entry) {
+    return tools_.detector.has_timed_out(entry.first, since);
+  };
+  return waits_from(since) > since && answered_ != Time::min() && listed_ < since &&
+         !candidates_.empty() && std::ranges::all_of(candidates_, has_timed_out);
+}
+
 // A steward's life proves nothing, since it may not take itself for one. Nor does its death, since
 // an heir will follow. So the wait for its final list is simply as long as any verdict takes.
 Ticks Search::patience_with_steward(Time since, const Prospects& swarm) const {
   const Context& context = tools_.context;
   Time from = std::max({since, swarm.last_block, last_seen_});
   // Or each slice of a long call would wait anew for a steward that only this node cannot reach.
-  if (!has_lost_steward(since)) {
+  if (!has_lost_steward(since) && !has_outwaited_steward(since)) {
     from = std::max(from, waits_from(since));
   } else if (last_round_ && last_round_->is_answered && round_at_ >= std::max(from, last_denial_)) {
     return context.tick_at(from) + Detector::kPatience;
@@ -281,7 +291,8 @@ bool Search::is_steward_of_no_help(Time since) const {
 void Search::seek_without_steward(Time since) {
   if (wire::is_image(ref_)) return;  // Its readers share a census.
   const Context& context = tools_.context;
-  if (round_at_ < std::max(since, last_denial_) && has_lost_steward(since)) {
+  if (round_at_ < std::max(since, last_denial_) &&
+      (has_lost_steward(since) || has_outwaited_steward(since))) {
     round_at_ = context.now;
     last_round_ = tools_.roster.shares().seek_in_round(ref_.id);
   }

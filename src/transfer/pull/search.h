@@ -136,6 +136,7 @@ class Search {
   void follow_steward();
   bool is_steward_of_no_help(Time since) const;
   bool has_lost_steward(Time since) const;
+  bool has_outwaited_steward(Time since) const;
   Ticks patience_with_steward(Time since, const Prospects& swarm) const;
   Failure blame_holders(Time since) const;
 
