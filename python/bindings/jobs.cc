@@ -11,6 +11,7 @@
 #include "bindings/errors.h"
 #include "bindings/interpreter.h"
 #include "bindings/puts.h"
+#include "client/shuffle/losses.h"
 
 namespace plasmid::python {
 namespace {
@@ -77,6 +78,13 @@ void replace_key(nb::handle store, nb::handle object, const std::string& key, co
   const Job job = to_job(object);
   const std::array writes{KeyWrite{key, ref, {}, old.id}};
   unwrap(blocking({}, [&](const Wait& wait) { return client.write_keys(job, writes, wait); }));
+}
+
+void accept_losses_of_shuffles(nb::handle store, nb::handle object) {
+  Client& client = client_of(store);
+  const Job job = to_job(object);
+  unwrap(
+      blocking({}, [&](const Wait& wait) { return shuffles::accept_losses(client, job, wait); }));
 }
 
 std::string to_url(const nb::bytes& url) { return {url.c_str(), url.size()}; }
@@ -169,6 +177,7 @@ void bind_jobs(nb::module_& module) {
   module.def("put_files", &put_files, "store"_a, "job"_a, "keys"_a.none(), "paths"_a, "copies"_a,
              "roots"_a = std::vector<std::string>());
   module.def("replace_key", &replace_key, "store"_a, "job"_a, "key"_a, "old"_a, "new"_a);
+  module.def("accept_losses_of_shuffles", &accept_losses_of_shuffles, "store"_a, "job"_a);
   module.def("save_job", &save_job, "store"_a, "job"_a.none(), "url"_a, "timeout"_a.none(),
              "part"_a);
   module.def("load_job", &load_job, "store"_a, "url"_a, "timeout"_a.none(), "part"_a);

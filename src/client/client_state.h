@@ -22,7 +22,10 @@ struct Client::State {
   // For a call of several steps: a Client that uses only this session, and never closes it. If the
   // node restarts, the later steps fail, rather than build on what the earlier ones have lost.
   static Client pin(std::shared_ptr<Session> session);
-  static Client pin(Client& client, const Wait& wait) { return pin(client.state_->session(wait)); }
+  static Client pin(Client& client, const Wait& wait) { return pin(session_of(client, wait)); }
+  static std::shared_ptr<Session> session_of(Client& client, const Wait& wait) {
+    return client.state_->session(wait);
+  }
 
   // While the node is away this is the session that has ended, whose calls fail and say why.
   std::shared_ptr<Session> session(const Wait& wait = {});

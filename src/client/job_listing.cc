@@ -7,6 +7,7 @@
 #include <set>
 
 #include "wire/dataset_names.h"
+#include "wire/save_messages.h"
 #include "wire/share_messages.h"
 
 namespace plasmid {
@@ -26,6 +27,16 @@ Result<JobListing> list_job(Session& session, JobId job, Deadline& deadline, boo
     if (!listing.gap) listing.gap = part->gap;
   } while (from != ObjectId{});
   return listing;
+}
+
+Result<std::vector<wire::JobInfo>> list_family(Session& session, JobId job, Deadline& deadline) {
+  Call call(session);
+  call.send(wire::ListFamily{0, job});
+  return call.wait_for<wire::JobList>(deadline, std::nullopt).map([](auto totals) {
+    std::vector<wire::JobInfo> family;
+    for (const wire::JobTotal& total : totals) family.push_back(total.job);
+    return family;
+  });
 }
 
 // Losses are not offered with a gap, since to accept them would not make the list whole.

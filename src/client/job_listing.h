@@ -26,4 +26,7 @@ Result<Job> make_job(Session& session, std::string_view label, const JobOptions&
                      bool is_shared);
 std::string id_text(JobId job);
 
+// The job, and then its shuffles. Gives kJobEnded only on the catalog's word.
+Result<std::vector<wire::JobInfo>> list_family(Session& session, JobId job, Deadline& deadline);
+
 }  // namespace plasmid

@@ -11,7 +11,10 @@ wire::Undrained Drain::take_step(wire::Drain::Step step) {
   handovers_.follow_damage();
   std::uint64_t objects = 0;
   if (is_for_good_) {
-    if (step == wire::Drain::kStart) handovers_.add_new_copies();
+    if (step == wire::Drain::kStart) {
+      handovers_.add_new_copies();
+      calling_ = answered_ = std::nullopt;  // The witnesses must answer during the caller's drain.
+    }
     objects = step == wire::Drain::kStop ? 1 : poll();
   } else if (step == wire::Drain::kStart) {
     lapses_after_ = kTicksPerTimeout;

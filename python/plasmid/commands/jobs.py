@@ -4,7 +4,7 @@ import json
 
 import plasmid
 from plasmid import Job
-from plasmid._native import find_job, format_size, jobs_without_drivers
+from plasmid._native import accept_losses_of_shuffles, find_job, format_size, jobs_without_drivers
 from plasmid.commands.common import accept_loss, copy_count, node_parser, utf8
 
 JOB_HELP = "a job's id, or its label if no other job has that"
@@ -44,6 +44,7 @@ def jobs(argv: list[str]) -> int:
         if args.accept_loss is not None:
             job = job_named(store, args.accept_loss)
             accept_loss(store, lambda: store.refs(job))
+            accept_losses_of_shuffles(store, job)
         living = store.jobs()
         _print_json(living) if args.json else _print_table(living, jobs_without_drivers(store))
     return 0

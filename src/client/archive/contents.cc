@@ -4,6 +4,7 @@
 
 #include <unordered_map>
 
+#include "client/job_listing.h"
 #include "client/shuffle/format.h"
 #include "wire/save_messages.h"
 
@@ -55,16 +56,6 @@ class Assembler {
 };
 
 }  // namespace
-
-Result<std::vector<wire::JobInfo>> list_family(Session& session, JobId job, Deadline& deadline) {
-  Call call(session);
-  call.send(wire::ListFamily{0, job});
-  return call.wait_for<wire::JobList>(deadline, std::nullopt).map([](auto totals) {
-    std::vector<wire::JobInfo> family;
-    for (const wire::JobTotal& total : totals) family.push_back(total.job);
-    return family;
-  });
-}
 
 Set<std::string_view> ids_in(std::span<const SavedPack> packs) {
   Set<std::string_view> ids;

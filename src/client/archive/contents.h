@@ -5,13 +5,10 @@
 
 #include "base/containers.h"
 #include "client/archive/format.h"
-#include "client/session.h"
+#include "client/job_listing.h"
 #include "wire/job_calls.h"
 
 namespace plasmid::archive {
-
-// The job, and then its shuffles. Gives kJobEnded only on the catalog's word.
-Result<std::vector<wire::JobInfo>> list_family(Session& session, JobId job, Deadline& deadline);
 
 // A node may say so wrongly, so the catalog has the last word.
 inline bool seems_freed(const Error& error) {

@@ -65,11 +65,12 @@ Error damaged(const Ref& pack) {
 
 class PartitionReader {
  public:
-  PartitionReader(Client& client, std::uint64_t capacity, Shuffle shuffle, std::uint32_t partition)
+  PartitionReader(Client& client, const Session& session, Shuffle shuffle, std::uint32_t partition)
       : client_(client),
         shuffle_(std::move(shuffle)),
         partition_(partition),
-        window_(std::clamp(capacity / 64, 64 * kKiB, 64 * kMiB)) {}
+        timeout_(session.timeout()),
+        window_(std::clamp(session.capacity() / 64, 64 * kKiB, 64 * kMiB)) {}
 
   bool is_prepared() const { return !ready_.empty() || (stretches_ && stretches_->empty()); }
 
@@ -81,7 +82,9 @@ class PartitionReader {
     if (const Result<> all = only_looks && !stretches_ ? steps.await_producers({}) : Result<>();
         !all)
       return fail_in(shuffle_, all.error());
+    reading_since_ = os::now();
     while (!is_prepared()) {
+      if (stretches_) reading_since_ = os::now();
       const Result<> stepped = stretches_ ? read_window(steps) : find_pieces(steps);
       if (!stepped) return fail_in(shuffle_, stepped.error());
     }
@@ -98,6 +101,7 @@ class PartitionReader {
  private:
   using Packs = std::vector<std::pair<std::uint32_t, Ref>>;  // With their producers.
 
+  Result<bool> has_been_rerun(std::uint32_t producer, Steps& steps);
   Result<> find_pieces(Steps& steps);
   Result<Packs> read_manifests(Losses& losses, Steps& steps);
   Result<std::deque<Stretch>> read_entries(const Packs& packs, Losses& losses, Steps& steps);
@@ -109,6 +113,7 @@ class PartitionReader {
   Client& client_;
   const Shuffle shuffle_;
   const std::uint32_t partition_;
+  const Duration timeout_;
   const std::uint64_t window_;
   Index index_;
   std::optional<std::deque<Stretch>> stretches_;  // Those that are left, while they are known.
@@ -123,15 +128,35 @@ class PartitionReader {
     Error error;
   };
   std::optional<Failed> failed_;
+  Time reading_since_;  // When the latest read began, which a loss may have taken a timeout to end.
+  bool is_catalog_late_ = false;  // For the latest question.
 };
+
+// The catalog gets only what the loss has left of a timeout. If it is silent too, the loss stands.
+Result<bool> PartitionReader::has_been_rerun(std::uint32_t producer, Steps& steps) {
+  const Duration left = std::max(reading_since_ + timeout_ - os::now(), timeout_ / 20);
+  const auto latest = steps.find(key_of(producer), left);
+  is_catalog_late_ = !latest && latest.error().code == ErrorCode::kTimeout;
+  if (is_catalog_late_) return false;
+  return latest.map([&](const auto& key) { return key && key->ref != index_.manifests[producer]; });
+}
 
 // The index may be older than a rerun. Whoever reran has usually saved a new one.
 Result<> PartitionReader::find_pieces(Steps& steps) {
+  if (failed_) {
+    const Result<bool> asked = has_been_rerun(failed_->producer, steps);
+    if (!asked) return fail(asked.error());
+    if (is_catalog_late_) {
+      const Failed lost = *std::exchange(failed_, std::nullopt);
+      return fail(Losses{{lost.producer}, lost.error.message}.error());
+    }
+  }
   for (Result<Index> index = steps.await_index(partition_);;) {
     if (!index) return fail(index.error());
     if (index->manifests.size() != shuffle_.producers)
       return fail(ErrorCode::kInvalidArgument, "its keys are not those of so many producers");
     index_ = std::move(*index);
+    if (!failed_) reading_since_ = os::now();
     Losses losses;
     if (failed_ && index_.manifests[failed_->producer] == failed_->manifest)
       std::ignore = losses.note(failed_->producer, failed_->error);
@@ -144,10 +169,9 @@ Result<> PartitionReader::find_pieces(Steps& steps) {
       passed_ = 0;
       return {};
     }
-    const std::uint32_t lost = *losses.producers.begin();
-    const auto latest = steps.find(key_of(lost));
-    if (!latest) return fail(latest.error());
-    if (!*latest || (*latest)->ref == index_.manifests[lost]) {
+    const Result<bool> is_replaced = has_been_rerun(*losses.producers.begin(), steps);
+    if (!is_replaced) return fail(is_replaced.error());
+    if (!*is_replaced) {
       failed_.reset();
       return fail(losses.error());
     }
@@ -315,8 +339,8 @@ Result<ShuffleReader> Client::read_shuffle(const Shuffle& shuffle, std::uint32_t
   const Result<> valid = shuffles::check_shuffle(shuffle).and_then(
       [&] { return shuffles::check_number("partition", partition, shuffle.partitions); });
   if (!valid) return shuffles::fail_in(shuffle, valid.error());
-  return ShuffleReader(std::make_unique<ShuffleReader::State>(*this, state_->latest()->capacity(),
-                                                              shuffle, partition));
+  return ShuffleReader(
+      std::make_unique<ShuffleReader::State>(*this, *state_->latest(), shuffle, partition));
 }
 
 }  // namespace plasmid

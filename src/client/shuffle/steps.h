@@ -26,8 +26,8 @@ class Steps {
   Wait wait(Duration most = Duration::max()) const;
 
   Result<Ref> put(Bytes bytes) { return client_.put(bytes, {.wait = wait(), .job = shuffle_.job}); }
-  Result<std::optional<Keyed>> find(std::string_view key) {
-    return client_.find_key(shuffle_.job, key, wait());
+  Result<std::optional<Keyed>> find(std::string_view key, Duration most = Duration::max()) {
+    return client_.find_key(shuffle_.job, key, wait(most));
   }
   // Gives what the key names then.
   Result<Keyed> name(const KeyWrite& write);

@@ -11,7 +11,17 @@ import pytest
 
 import plasmid
 from faults import TIMEOUT, raises_in_time
-from support import KIB, PATIENCE_SECONDS, in_parallel, wait_until, wait_until_empty
+from listings import wait_for_counts
+from support import (
+    KIB,
+    PATIENCE_SECONDS,
+    PROGRAM,
+    frozen,
+    in_parallel,
+    run,
+    wait_until,
+    wait_until_empty,
+)
 
 NODES, PRODUCERS, PARTITIONS, ROUNDS = 5, 6, 7, 8
 PASSING = (plasmid.NodeUnreachable, plasmid.ObjectLost, plasmid.Timeout)
@@ -145,3 +155,48 @@ def test_a_writer_waits_one_timeout_for_its_own_node(start_testbed):
     testbed.strike(0, "frozen")
     with raises_in_time(plasmid.NodeUnreachable, testbed):
         store.write_shuffle(shuffle, 0, [(0, b"piece")])
+
+
+def test_a_reader_waits_one_timeout_for_its_holder_and_the_catalog_together(start_cluster):
+    cluster = start_cluster(3, store="32MiB", timeout=3 * TIMEOUT)
+    writer = cluster.connect(0)
+    shuffle = writer.shuffle(writer.job("j", copies=1), "s", 1, 1, nodes=cluster.names[:1])
+    written = [(0, bytes([number]) * 400 * KIB) for number in range(10)]
+    writer.write_shuffle(shuffle, 0, written)
+    pieces = cluster.connect(2).read_shuffle(shuffle, 0)
+    seen = [next(pieces)]
+    with frozen(cluster.nodes[0]), frozen(cluster.catalog):
+        with pytest.raises(plasmid.ObjectLost) as caught:  # And not the catalog's error, later.
+            seen.extend(pieces)
+        assert caught.value.producers == [0]
+
+    def reads_on() -> bool:
+        with contextlib.suppress(*PASSING):
+            seen.extend(pieces)
+        return len(seen) == len(written)
+
+    wait_until(reads_on, "they are back")
+    assert seen == written
+
+
+def test_a_loss_in_a_shuffle_is_accepted_unless_it_is_of_pieces(start_cluster):
+    cluster = start_cluster(3, timeout=TIMEOUT)
+    store, doomed = cluster.connect(0), cluster.connect(1)
+    job = store.job("cohort", copies=1)
+    shuffle = doomed.shuffle(job, "by-region", 2, 1, nodes=[doomed.node])
+    for producer in range(2):
+        doomed.write_shuffle(shuffle, producer, [(0, b"reads")])
+    cluster.nodes[1].kill()
+    wait_until(lambda: store.jobs()[0].lost >= 4, "the loss is noticed")
+    accept = [PROGRAM, "jobs", "--socket", cluster.nodes[0].socket, "--accept-loss", "cohort"]
+    refused = run(*accept)
+    assert refused.returncode == 1
+    assert 'shuffle "by-region" has lost pieces of producers 0, 1' in refused.stderr
+    with pytest.raises(plasmid.KeyExists):
+        store.write_shuffle(shuffle, 0, [(0, b"other")])
+    for producer in range(2):
+        assert store.write_shuffle(shuffle, producer, [(0, b"reads")]) is False
+    run(*accept, check=True)
+    wait_for_counts(store, job, lost=0, in_doubt=False)
+    assert store.shuffle(job, "by-region", 2, 1) == shuffle
+    assert list(store.read_shuffle(shuffle, 0)) == [(0, b"reads"), (1, b"reads")]

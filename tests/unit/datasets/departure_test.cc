@@ -78,6 +78,17 @@ TEST(Departures, StayIfTheOtherHolderDiesAfterItHasVouched) {
   EXPECT_FALSE(leaver.leaves_within(kLongAfterUsualTime));
 }
 
+TEST(Departures, TellADrainByHandNothingThatAWitnessSaidBeforeIt) {
+  for (const bool is_lost : {false, true}) {
+    Cluster cluster(2);
+    ASSERT_EQ(cluster.put(0, key_of(1), 256 * kKiB), kSuccess);
+    const Leaver leaver(cluster, 0);
+    ASSERT_TRUE(cluster.pass_until(kTimeout, [&] { return cluster[0].poll_drain(); }));
+    cluster[1].is_paused = is_lost;
+    EXPECT_EQ(cluster.drain(0, kTimeout / 2), !is_lost);
+  }
+}
+
 TEST(Departures, GiveUpIfTheWholeClusterStops) {
   Cluster cluster(2);
   ASSERT_EQ(cluster.put(0, key_of(2)), kSuccess);
