@@ -38,6 +38,7 @@ So a wave costs only producers that were on dead nodes, where the death of a hom
 ## The commit
 A producer saves its packs, and then names a manifest with the key `p/PRODUCER`. The first attempt wins. The key's tag is a digest of the pieces, which depends on their order within each partition and on nothing else.
 
+- An attempt first looks for the key. If it exists, the attempt saves only what the winner has lost.
 - Before it names its manifest, an attempt reads a byte of each pack. A node may have failed since it took one.
 - **An equal digest reads the winner's packs whole,** since a probe would miss damage, and changes nothing if they are sound. Otherwise a new manifest has its own packs in the groups that have a loss, and the winner's in the others. A reader that meets a freed pack finds the pieces anew, and skips as many as it has given.
 - At first an equal digest always replaced the manifest, which saved that read. [That lost data](bugs/shuffles-duplicate-replaced-the-winner.md).

@@ -209,12 +209,21 @@ class Attempt {
   Result<bool> commit(Steps& steps);
 
  private:
+  // The attempt that has the key, and which of its groups can still be read.
+  struct Winner {
+    Keyed key;
+    Rows rows;
+    std::vector<bool> is_sound;
+  };
+
+  Result<> look_for_winner(Steps& steps);
+  Result<> examine(const Keyed& first, Steps& steps);
   Result<> save(const std::deque<Pack>& packs, Steps& steps);
   Rows own_rows() const;
   Result<std::optional<Keyed>> offer(const Rows& rows, const ObjectId& replaces, Steps& steps);
   Result<> probe(std::span<const Ref> packs, Steps& steps);
   Result<Set<ObjectId>> find_lost(std::span<const Ref> packs, Steps& steps);
-  Result<> mend(const Keyed& first, Steps& steps);
+  Result<> mend(Steps& steps);
   Result<> give_way_to_other_pieces(const Keyed& first, Steps& steps);
 
   Client& owner_;
@@ -231,10 +240,13 @@ class Attempt {
   // It depends on the order within each partition, but not on batches, packs or nodes.
   KeyTag digest_{};
   Map<std::uint32_t, std::uint64_t> counts_;
+  std::optional<Winner> winner_;
+  bool has_looked_ = false;
   bool is_over_ = false;
 };
 
 Result<> Attempt::write(std::span<const ShufflePiece> pieces, Steps& steps) {
+  if (Result<> looked = look_for_winner(steps); !looked) return looked;
   std::vector<HashedPiece> hashed;
   hashed.reserve(pieces.size());
   for (const ShufflePiece& piece : pieces) {
@@ -244,7 +256,8 @@ Result<> Attempt::write(std::span<const ShufflePiece> pieces, Steps& steps) {
     const std::uint64_t number = counts_[piece.partition]++;
     digest_[0] += hash_numbers(piece.partition, number, checksum);
     digest_[1] += hash_numbers(piece.partition, number, checksum, piece.bytes.size());
-    hashed.push_back({piece, checksum});
+    if (!winner_ || !winner_->is_sound[piece.partition % groups_of(shuffle_)])
+      hashed.push_back({piece, checksum});
   }
   const std::uint64_t largest = std::clamp(capacity_ / 32, 64 * kKiB, 64 * kMiB);
   const Result<> saved = save(pack_up(shuffle_, producer_, hashed, largest), steps);
@@ -351,28 +364,45 @@ Result<Set<ObjectId>> Attempt::find_lost(std::span<const Ref> packs, Steps& step
   }
 }
 
-// The same pieces take the place of the first attempt's, but only in the groups that have a loss.
-Result<> Attempt::mend(const Keyed& first, Steps& steps) {
+// A rerun saves only the groups that have a loss, and so needs no room for the rest.
+Result<> Attempt::look_for_winner(Steps& steps) {
+  if (std::exchange(has_looked_, true)) return {};
+  return steps.find(key_of(producer_)).and_then([&](const std::optional<Keyed>& first) {
+    return first ? examine(*first, steps) : Result<>();
+  });
+}
+
+Result<> Attempt::examine(const Keyed& first, Steps& steps) {
+  const std::size_t groups = groups_of(shuffle_);
+  Winner& winner = winner_.emplace(Winner{first, Rows(groups), std::vector<bool>(groups)});
+  const Result<View> manifest = client_->get(first.ref, {steps.wait()});
+  if (!manifest) return is_loss(manifest.error()) ? Result<>() : fail(manifest.error());
+  winner.rows = rows_in(manifest->bytes(), groups);
+  return find_lost(packs_in(winner.rows), steps).map([&](const Set<ObjectId>& lost) {
+    const auto is_lost = [&](const Ref& pack) { return lost.contains(pack.id); };
+    for (std::size_t group = 0; group < groups; ++group)
+      winner.is_sound[group] = std::ranges::none_of(winner.rows[group], is_lost);
+  });
+}
+
+// The same pieces take the place of the winner's, but only in the groups that have a loss.
+Result<> Attempt::mend(Steps& steps) {
+  if (std::ranges::count(winner_->is_sound, false) == 0) return {};
   Rows rows = own_rows();
   std::vector<Ref> replaced;
-  if (const Result<View> manifest = client_->get(first.ref, {steps.wait()})) {
-    const Rows earlier = rows_in(manifest->bytes(), rows.size());
-    const auto lost = find_lost(packs_in(earlier), steps);
-    if (!lost || lost->empty()) return lost.map([](const auto& /*none*/) {});
-    for (std::size_t group = 0; group < rows.size(); ++group) {
-      const auto is_lost = [&](const Ref& pack) { return lost->contains(pack.id); };
-      if (std::ranges::none_of(earlier[group], is_lost)) {
-        rows[group] = earlier[group];
-      } else {
-        std::ranges::copy(earlier[group], std::back_inserter(replaced));
-      }
+  for (std::size_t group = 0; group < rows.size(); ++group) {
+    if (winner_->is_sound[group]) {
+      rows[group] = winner_->rows[group];
+    } else {
+      std::ranges::copy(winner_->rows[group], std::back_inserter(replaced));
     }
-  } else if (!is_loss(manifest.error())) {
-    return fail(manifest.error());
   }
-  return offer(rows, first.ref.id, steps).map([&](const std::optional<Keyed>& rival) {
-    if (!rival && !replaced.empty()) std::ignore = client_->free(replaced, steps.wait(kTimeToTidy));
-  });
+  const Result<std::optional<Keyed>> rival = offer(rows, winner_->key.ref.id, steps);
+  // Only another rerun frees packs.
+  if (!rival)
+    return rival.error().code == ErrorCode::kObjectFreed ? Result<>() : fail(rival.error());
+  if (!*rival && !replaced.empty()) std::ignore = client_->free(replaced, steps.wait(kTimeToTidy));
+  return {};
 }
 
 // The error has no ref. To free the first attempt's manifest would let these pieces in.
@@ -391,13 +421,15 @@ Result<> Attempt::give_way_to_other_pieces(const Keyed& first, Steps& steps) {
 
 // An attempt that comes second has no use for most of its packs, and so need not mind their loss.
 Result<bool> Attempt::commit(Steps& steps) {
-  Result<std::optional<Keyed>> first = offer(own_rows(), {}, steps);
+  Result<std::optional<Keyed>> first = winner_ ? winner_->key : offer(own_rows(), {}, steps);
   if (!first && is_loss(first.error())) {
     if (auto found = steps.find(key_of(producer_)); found && *found) first = std::move(found);
   }
   if (!first || !*first) return first.map([](const auto& /*none*/) { return true; });
-  return ((*first)->tag == digest_ ? mend(**first, steps)
-                                   : give_way_to_other_pieces(**first, steps))
+  if ((*first)->tag != digest_)
+    return give_way_to_other_pieces(**first, steps).map([] { return false; });
+  return (winner_ ? Result<>() : examine(**first, steps))
+      .and_then([&] { return mend(steps); })
       .map([] { return false; });
 }
 

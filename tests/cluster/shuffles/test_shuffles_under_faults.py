@@ -179,6 +179,20 @@ def test_a_reader_waits_one_timeout_for_its_holder_and_the_catalog_together(star
     assert seen == written
 
 
+def test_a_rerun_needs_room_only_for_what_is_lost(start_cluster):
+    cluster = start_cluster(3, timeout=TIMEOUT, full_timeout=2 * TIMEOUT)
+    store = cluster.connect(0)
+    shuffle = store.shuffle(store.job("j", copies=1, quota="8MiB"), "s", 1, 3, nodes=cluster.names)
+    written = [(number % 3, bytes([number]) * 1024 * KIB) for number in range(15)]
+    assert store.write_shuffle(shuffle, 0, written) is True
+    cluster.nodes[2].restart()
+    for _ in range(2):
+        assert store.write_shuffle(shuffle, 0, written) is False
+    for partition in range(3):
+        pieces = [data for to, data in written if to == partition]
+        assert [view for _, view in store.read_shuffle(shuffle, partition)] == pieces
+
+
 def test_a_loss_in_a_shuffle_is_accepted_unless_it_is_of_pieces(start_cluster):
     cluster = start_cluster(3, timeout=TIMEOUT)
     store, doomed = cluster.connect(0), cluster.connect(1)
