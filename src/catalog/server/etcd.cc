@@ -9,13 +9,16 @@
 #include <fmt/core.h>
 #include <sodium/utils.h>
 
+#include <atomic>
 #include <deque>
 #include <nlohmann/json.hpp>
+#include <sstream>
 
 #include "base/timeouts.h"
 #include "base/units.h"
 #include "catalog/server/etcd_client.h"
 #include "os/process.h"
+#include "os/tcp.h"
 
 namespace plasmid::catalog {
 namespace {
@@ -23,7 +26,10 @@ namespace {
 using nlohmann::json;
 
 constexpr std::size_t kChunkBytes = 256 * kKiB;  // etcd's limit on a request is 1.5 MiB.
-constexpr std::size_t kChunksInPage = 128;
+// Before 3.4.17, etcd gives no answer of over 4 MiB. So many chunks fit in that, however large.
+constexpr std::size_t kSafePage = 12;
+constexpr std::size_t kLeastPage = 2;  // The first chunk of a page is known already.
+constexpr std::size_t kLargestPage = 128;
 constexpr std::uint64_t kCostOfChunk = 4 * kKiB;  // Beside its bytes, since each slows a takeover.
 constexpr std::uint64_t kLeastLog = 4 * kMiB;
 constexpr Ticks kTakeOverAfter = 4;
@@ -80,6 +86,23 @@ class Etcd final : public Storage {
 
   bool is_shared() const override { return true; }
   std::uint64_t rows() const override { return rows_.size(); }
+  bool has_taken_over() const override { return has_taken_over_; }
+
+  void set_own_addresses(std::span<const Address> addresses) override {
+    for (const Address& address : addresses) own_addresses_ += ' ' + address.to_string();
+  }
+
+  std::vector<Address> leaders_addresses() const override {
+    std::vector<Address> addresses;
+    std::istringstream words(has_taken_over_ ? "" : leader_);
+    for (std::string word; words >> word;) {
+      if (const auto address = word.find(':') != std::string::npos ? os::resolve(word) : Address();
+          address && address->port != 0) {
+        addresses.push_back(*address);
+      }
+    }
+    return addresses;
+  }
 
   Result<Rows> load() override {
     const Result<std::string> leader = read_leader();
@@ -93,18 +116,22 @@ class Etcd final : public Storage {
     if (std::exchange(leader_, *leader) != *leader) {
       changed_at_ = os::now();
       looks_ = 0;
+      has_taken_over_ = leader_.starts_with(fmt::format("{:016x} ", own_id_));  // Unanswered.
       // So that a takeover has little left to read. While the leader is silent, nothing delays
       // that.
-      std::ignore = read_page(kChunksInPage / 4, false);
+      while (!has_taken_over_ && read_page(page_, false) && is_behind_ &&
+             os::now() < changed_at_ + tick_) {
+      }
     }
     const bool is_idle =
         ++looks_ >= kLooksBeforeTakeover && os::now() >= changed_at_ + (kTakeOverAfter * tick_);
-    if (!is_idle && leader_ != kNobody) return fail(ErrorCode::kCancelled, "another leads");
+    if (!is_idle && leader_ != kNobody && !has_taken_over_)
+      return fail(ErrorCode::kCancelled, "another leads");
     return take_over().and_then([&] { return read_log(true); }).map([&] { return rows_; });
   }
 
   Result<> commit(const Batch& batch) override {
-    if (writes_.empty() && !batch.empty()) append(batch);
+    if (!batch.empty() && !std::exchange(is_writing_batch_, true)) append(batch);
     if (writes_.empty() && os::now() >= changed_at_ + (tick_ / 2)) writes_.push_back(json::array());
     if (writes_.empty()) {
       return read_leader().and_then(
@@ -113,6 +140,7 @@ class Etcd final : public Storage {
     for (; !writes_.empty(); writes_.pop_front()) {
       if (Result<> written = write(writes_.front(), next_value()); !written) return written;
     }
+    is_writing_batch_ = false;
     compact_if_due();
     return {};
   }
@@ -135,8 +163,9 @@ class Etcd final : public Storage {
   tl::unexpected<Error> refuse(std::string_view why) const {
     return fail(ErrorCode::kInvalidArgument, fmt::format("{} in etcd {}", prefix_, why));
   }
-  static Result<> expect(const std::string& found, const std::string& own) {
+  Result<> expect(const std::string& found, const std::string& own) {
     if (found == own) return {};
+    has_taken_over_ = false;
     return fail(ErrorCode::kCancelled, "another catalog has taken over");
   }
 
@@ -144,7 +173,9 @@ class Etcd final : public Storage {
   std::string chunk_key(std::uint64_t index) const {
     return to_base64(fmt::format("{}log/{:016x}", prefix_, index));
   }
-  std::string next_value() const { return fmt::format("{:016x} {}", own_id_, own_writes_ + 1); }
+  std::string next_value() const {
+    return fmt::format("{:016x} {}{}", own_id_, own_writes_ + 1, own_addresses_);
+  }
 
   // Empty if there is no such key.
   Result<std::string> read_leader() {
@@ -178,13 +209,19 @@ class Etcd final : public Storage {
     own_writes_ = 0;
     looks_ = 0;
     writes_.clear();
-    return write(json::array(), next_value());
+    is_writing_batch_ = false;
+    return write(json::array(), next_value()).map([this] { has_taken_over_ = true; });
   }
 
   // A record whose last chunk is missing was never confirmed.
   Result<> read_log(bool leads) {
     for (is_behind_ = true; is_behind_;) {
-      if (Result<> read = read_page(kChunksInPage, leads); !read) return read;
+      const bool is_risky = page_ > kSafePage;
+      Result<> read = read_page(page_, leads);
+      if (!read &&
+          (!is_risky || read.error().code != ErrorCode::kNodeUnreachable || page_ > kSafePage)) {
+        return read;
+      }
     }
     cursor_.reset();
     log_limit_ = kLeastLog;
@@ -195,14 +232,19 @@ class Etcd final : public Storage {
   // Each page begins with the last chunk again. If that has gone or differs, as after a restore of
   // etcd, what was read before is of no use.
   Result<> read_page(std::size_t limit, bool leads) {
+    const Time began = os::now();
     const Result<json> page =
         client_->post("range", {{"key", chunk_key(std::max<std::uint64_t>(next_chunk_, 1) - 1)},
                                 {"range_end", chunk_key(UINT64_MAX)},
                                 {"limit", limit}});
-    if (!page) return fail(page.error());
+    if (!page) {
+      page_ = std::clamp(page_ / 2, kLeastPage, kSafePage);
+      return fail(page.error());
+    }
+    const json chunks = page->value("kvs", json::array());
+    resize_page(chunks, limit, os::now() - began);
     // The others must see a sign of life, and a successor may have deleted a part of the log.
     if (Result<> leading = leads ? commit({}) : Result<>(); !leading) return leading;
-    const json chunks = page->value("kvs", json::array());
     is_behind_ = page->value("more", false);
     const std::size_t known = next_chunk_ > 0 ? 1 : 0;
     if (known > 0 && (chunks.empty() || chunks[0].value("value", "") != last_chunk_)) {
@@ -217,6 +259,18 @@ class Etcd final : public Storage {
       }
     }
     return {};
+  }
+
+  // A page should fit in one answer, and take about a tick, so that nobody takes over meanwhile.
+  void resize_page(const json& chunks, std::size_t limit, Duration took) {
+    std::size_t bytes = 0;
+    for (const json& chunk : chunks) bytes += chunk.value("value", "").size();
+    const bool is_large = bytes > kSafePage * kChunkBytes / 2;
+    if (took > tick_ && bytes > kChunkBytes) {
+      page_ = std::max(kLeastPage, chunks.size() / 2);
+    } else if (chunks.size() == limit && (bytes <= kChunkBytes || took < tick_ / 2)) {
+      page_ = std::min(2 * page_, is_large ? kSafePage : kLargestPage);
+    }
   }
 
   void forget_log() {
@@ -309,13 +363,17 @@ class Etcd final : public Storage {
   int looks_ = 0;  // In a row, at that value.
   std::uint64_t own_id_ = 0;
   std::uint64_t own_writes_ = 0;
-  std::deque<json> writes_;  // What is left of a batch. The first may have taken effect.
+  std::string own_addresses_;
+  std::atomic<bool> has_taken_over_ = false;
+  std::deque<json> writes_;  // What is left to write. The first may have taken effect.
+  bool is_writing_batch_ = false;
 
   Rows rows_;
   std::uint64_t next_chunk_ = 0;
   std::string last_chunk_;  // That was read, in base64.
   Buffer record_;           // Its chunks so far.
   bool is_behind_ = true;
+  std::size_t page_ = kSafePage;  // In chunks.
   std::uint64_t log_bytes_ = 0;
   std::uint64_t log_limit_ = kLeastLog;
   std::optional<RowKey> cursor_;  // During a pass over the live rows.

@@ -6,6 +6,7 @@
 #include <boost/asio/ssl.hpp>
 #include <boost/beast/core.hpp>
 #include <boost/beast/http.hpp>
+#include <map>
 #include <nlohmann/json.hpp>
 
 #include "base/timeouts.h"
@@ -23,6 +24,7 @@ struct EtcdMember {
   bool has_tls;
   std::string name;  // HOST:PORT
   std::string host;
+  Address last{};  // Of those that the name has, the one that was tried last.
 };
 
 Result<EtcdMember> member_at(const std::string& url) {
@@ -34,60 +36,111 @@ Result<EtcdMember> member_at(const std::string& url) {
     if (parts && name.find_first_of("/@") == std::string::npos)
       return EtcdMember{has_tls, name, parts->host};
   }
+  const std::size_t at = url.rfind('@');  // A password may come before it.
   return fail(ErrorCode::kInvalidArgument,
-              fmt::format("in --etcd: {:?} is not http://HOST:PORT or https://HOST:PORT", url));
+              fmt::format("in --etcd: {:?} is not http://HOST:PORT or https://HOST:PORT",
+                          at == std::string::npos ? url : "..." + url.substr(at)));
+}
+
+asio::ssl::context read_certificates(const EtcdOptions& options) {
+  asio::ssl::context tls(asio::ssl::context::tls_client);
+  tls.set_verify_mode(asio::ssl::verify_peer);
+  if (!options.ca_file.empty()) tls.load_verify_file(options.ca_file);
+  if (options.cert_file.empty()) return tls;
+  tls.use_certificate_chain_file(options.cert_file);
+  tls.use_private_key_file(options.key_file, asio::ssl::context::pem);
+  return tls;
 }
 
 class Gateway final : public EtcdClient {
  public:
   Gateway(const EtcdOptions& options, std::vector<EtcdMember> members)
-      : timeout_(options.timeout), members_(std::move(members)) {
-    tls_.set_verify_mode(asio::ssl::verify_peer);
-    if (!options.ca_file.empty()) tls_.load_verify_file(options.ca_file);
-    if (options.cert_file.empty()) return;
-    tls_.use_certificate_chain_file(options.cert_file);
-    tls_.use_private_key_file(options.key_file, asio::ssl::context::pem);
-  }
+      : options_(options), members_(std::move(members)), tls_(read_certificates(options)) {}
 
+  // Each kind of request has a patience of its own, so that a quick one cannot undo what a slow one
+  // has learned.
   Result<nlohmann::json> post(const std::string& method, const nlohmann::json& request) override {
     const std::string body = request.dump();
-    std::vector<std::string> failures;
+    const Duration least = ticks_length(options_.timeout, kBriefly);
+    Duration& patience =
+        patiences_.try_emplace({method, request.contains("limit")}, least).first->second;
+    patience_ = patience;
+    failures_.clear();
     for (std::size_t tries = 0; tries < members_.size(); ++tries) {
-      const Time began = os::now();
-      try {
-        nlohmann::json reply = exchange(members_.front(), method, body);
-        patience_ = std::clamp(4 * (os::now() - began), ticks_length(timeout_, kBriefly), timeout_);
-        return reply;
-      } catch (const boost::system::system_error& error) {
-        failures.push_back(members_.front().name + ": " + error.code().message());
-      } catch (const std::exception& error) {
-        failures.push_back(members_.front().name + ": " + error.what());
+      if (std::optional<nlohmann::json> reply = ask(members_.front(), method, body)) {
+        patience = std::clamp(4 * longest_wait_, least, options_.timeout);
+        return std::move(*reply);
       }
-      stream_.reset();
       std::ranges::rotate(members_, members_.begin() + 1);
     }
-    patience_ = std::min(2 * patience_, timeout_);
-    return fail(ErrorCode::kNodeUnreachable, "etcd at " + boost::join(failures, "; "));
+    patience = std::min(2 * patience, options_.timeout);
+    return fail(ErrorCode::kNodeUnreachable, "etcd at " + boost::join(failures_, "; "));
   }
 
  private:
-  // Runs one asynchronous operation, since only those heed the stream's deadline.
+  // One name may stand for several members. Its last address is tried last.
+  std::optional<nlohmann::json> ask(EtcdMember& member, const std::string& method,
+                                    const std::string& body) {
+    const bool was_connected = stream_.has_value();
+    if (auto reply = was_connected ? try_exchange(member, method, body) : std::nullopt)
+      return reply;
+    Result<std::vector<Address>> addresses = os::resolve_all(member.name);
+    if (!addresses) {
+      failures_.push_back(member.name + ": " + addresses.error().message);
+      return std::nullopt;
+    }
+    if (was_connected) std::erase(*addresses, member.last);
+    std::ranges::sort(*addresses);
+    std::ranges::rotate(*addresses, std::ranges::upper_bound(*addresses, member.last));
+    for (const Address& address : *addresses) {
+      member.last = address;
+      if (auto reply = try_exchange(member, method, body)) return reply;
+    }
+    return std::nullopt;
+  }
+
+  std::optional<nlohmann::json> try_exchange(const EtcdMember& member, const std::string& method,
+                                             const std::string& body) {
+    longest_wait_ = {};
+    try {
+      return exchange(member, method, body);
+    } catch (const boost::system::system_error& error) {
+      failures_.push_back(member.name + ": " + error.code().message());
+    } catch (const std::exception& error) {
+      failures_.push_back(member.name + ": " + error.what());
+    }
+    stream_.reset();
+    return std::nullopt;
+  }
+
+  // Runs one asynchronous operation, since only those heed the stream's deadline. So only silence
+  // ends a request, however long its answer is.
   template <class Begin>
   void await(Begin begin) {
+    const Time began = os::now();
+    stream_->next_layer().expires_after(patience_);
     beast::error_code result;
     begin([&](beast::error_code error, auto... /*count*/) { result = error; });
     loop_.restart();
     loop_.run();
     if (result) throw boost::system::system_error(result);
+    longest_wait_ = std::max(longest_wait_, os::now() - began);
+  }
+
+  // Certificates may have been renewed. If they are only half written, the old ones are used.
+  void renew_certificates() {
+    try {
+      tls_ = read_certificates(options_);
+    } catch (const boost::system::system_error& error) {
+      failures_.push_back("cannot read the certificates again: " + error.code().message());
+    }
   }
 
   void connect(const EtcdMember& member) {
-    const Result<Address> address = os::resolve(member.name);
-    if (!address) throw std::runtime_error(address.error().message);
-    const auto ip = asio::ip::make_address(os::split_name(address->to_string())->host);
+    if (member.has_tls) renew_certificates();
+    const auto ip = asio::ip::make_address(os::split_name(member.last.to_string())->host);
     beast::tcp_stream& plain = stream_.emplace(loop_, tls_).next_layer();
-    plain.expires_after(patience_);
-    await([&](auto done) { plain.async_connect({ip, address->port}, done); });
+    await([&](auto done) { plain.async_connect({ip, member.last.port}, done); });
     plain.socket().set_option(asio::ip::tcp::no_delay(true));
     if (!member.has_tls) return;
     stream_->set_verify_callback(asio::ssl::host_name_verification(member.host));
@@ -100,14 +153,17 @@ class Gateway final : public EtcdClient {
     http::request<http::string_body> request(http::verb::post, "/v3/kv/" + method, 11, body);
     request.set(http::field::host, member.name);
     request.prepare_payload();
+    http::request_serializer<http::string_body> sending(request);
     http::response_parser<http::string_body> response;
     response.body_limit(256 << 20);
     beast::flat_buffer buffer;
+    buffer.reserve(64 << 10);  // Beast reads no more at once than the buffer has room for.
     const auto talk = [&](auto& stream) {
-      await([&](auto done) { http::async_write(stream, request, done); });
-      await([&](auto done) { http::async_read(stream, buffer, response, done); });
+      while (!sending.is_done())
+        await([&](auto done) { http::async_write_some(stream, sending, done); });
+      while (!response.is_done())
+        await([&](auto done) { http::async_read_some(stream, buffer, response, done); });
     };
-    stream_->next_layer().expires_after(patience_);
     member.has_tls ? talk(*stream_) : talk(stream_->next_layer());
     const std::string& text = response.get().body();
     nlohmann::json reply = nlohmann::json::parse(text, nullptr, false);
@@ -118,12 +174,17 @@ class Gateway final : public EtcdClient {
     return reply;
   }
 
-  const Duration timeout_;
-  Duration patience_ = ticks_length(timeout_, kBriefly);  // Grows while etcd is slow.
+  const EtcdOptions options_;
+  std::map<std::pair<std::string, bool>, Duration> patiences_;  // They grow while etcd is slow.
   std::vector<EtcdMember> members_;
   asio::io_context loop_;
-  asio::ssl::context tls_{asio::ssl::context::tls_client};
+  asio::ssl::context tls_;
   std::optional<asio::ssl::stream<beast::tcp_stream>> stream_;
+
+  // Of the present request.
+  Duration patience_{};
+  Duration longest_wait_{};
+  std::vector<std::string> failures_;
 };
 
 }  // namespace

@@ -10,7 +10,8 @@ Duration waiting_for_commit(const Machine& machine, const Commits& commits) {
 }
 
 std::string_view health_of(const Machine& machine, const Commits& commits) {
-  if (!machine.is_loaded()) return commits.is_failing ? "cannot reach etcd" : "standby";
+  if (!machine.is_loaded() && commits.is_failing) return "cannot reach etcd";
+  if (!machine.is_loaded()) return commits.has_taken_over ? "loading" : "standby";
   if (machine.disputer()) return "old";
   const bool is_slow = waiting_for_commit(machine, commits) > machine.options().timeout / 2;
   return commits.is_failing || is_slow ? "cannot write" : "ok";

@@ -13,6 +13,7 @@ struct Commits {
   std::uint64_t rows = 0;  // In the storage.
   Time began = kNever;     // Of the one that is under way, or is being repeated.
   bool is_failing = false;
+  bool has_taken_over = false;
 };
 
 status::HttpReply http_reply(std::string_view path, const Machine& machine, const Commits& commits);

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <csignal>
+#include <future>
 
 #include "catalog/server/callers.h"
 #include "catalog/server/etcd_client.h"
@@ -11,6 +12,7 @@
 #include "catalog/server/storage.h"
 #include "node/cluster_files.h"
 #include "node/log.h"
+#include "os/tcp.h"
 
 namespace plasmid::catalog {
 namespace {
@@ -46,6 +48,7 @@ class Server final : private Reloader::Host, private os::Poller::Handler {
     if (!resources.http) return;
     http_.emplace(std::move(resources.http), [this](std::string_view path, const auto& respond) {
       committer_.hand_back([this, path = std::string(path), respond] {
+        commits_.has_taken_over = storage_.has_taken_over();
         respond(http_reply(path, machine_, commits_));
       });
     });
@@ -133,9 +136,21 @@ class Server final : private Reloader::Host, private os::Poller::Handler {
   void on_loaded(const Result<Rows>& rows) {
     const ErrorCode code = rows ? ErrorCode{} : rows.error().code;
     if (code == ErrorCode::kCancelled || code == ErrorCode::kNodeUnreachable) return;
-    outcome_ = load_into(machine_, rows);
+    outcome_ = while_showing_life([&] { return load_into(machine_, rows); });
     if (!outcome_) is_stopping_ = true;
     if (outcome_) log::info("leading", "this catalog now answers the nodes");
+  }
+
+  // Millions of keys take longer to load than a standby waits. The next commit meets any failure.
+  Result<> while_showing_life(const std::function<Result<>()>& work) {
+    std::promise<void> done;
+    std::ignore = committer_.submit([this, ended = done.get_future().share()] {
+      while (ended.wait_for(tick_) == std::future_status::timeout)
+        std::ignore = storage_.commit({});
+    });
+    Result<> outcome = work();
+    done.set_value();
+    return outcome;
   }
 
   void note_health(const Error* error) {
@@ -187,6 +202,19 @@ Result<std::unique_ptr<Storage>> open_storage(const ServerOptions& options) {
   return open_etcd(options.etcd, std::move(*client));
 }
 
+// For a standby to pass on to nodes that know no other catalog.
+std::vector<Address> ways_to(const Address& listening) {
+  constexpr std::size_t kMost = 4;
+  std::vector<Address> ways;
+  for (const os::LocalAddress& local : os::local_addresses()) {
+    if (local.is_outward && local.has_carrier && (local.host.is_ipv4() || !listening.is_ipv4()))
+      ways.push_back({local.host.ip, listening.port});
+  }
+  if (!listening.is_wildcard()) return {listening};
+  ways.resize(std::min(ways.size(), kMost));
+  return ways;
+}
+
 Result<int> serve(const ServerOptions& options) {
   os::Fd hangups = os::watch_hangups();
   auto storage = open_storage(options);
@@ -201,7 +229,9 @@ Result<int> serve(const ServerOptions& options) {
     if (auto loaded = load_into(machine, (*storage)->load()); !loaded) return fail(loaded.error());
   }
   if (auto begun = start_listening(options.shared, *resources); !begun) return fail(begun.error());
-  const std::string name = os::local_end(resources->listening.get()).to_string();
+  const Address listening = os::local_end(resources->listening.get());
+  const std::string name = listening.to_string();
+  (*storage)->set_own_addresses(ways_to(listening));
   Server server(options.shared, *resources, std::move(hangups), machine, **storage);
   log::info("ready", "the catalog is ready",
             {{"catalog", name},

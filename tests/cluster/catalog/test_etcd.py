@@ -3,6 +3,7 @@
 import contextlib
 import json
 import signal
+import time
 
 import pytest
 
@@ -125,6 +126,80 @@ def test_a_running_cluster_moves_from_a_directory_to_etcd(single, cleanup):
     assert "has no catalog" in site.use(directory).refusal()
     site.use(etcd).start()
     load.finish()
+
+
+@pytest.mark.skip(reason="the standby does not yet pass the address on")
+def test_nodes_that_know_only_a_standby_find_the_leader(scratch, cleanup):
+    sites = EtcdSites(2, scratch, cleanup, "--timeout=2s").start_etcd()
+    known, other = sites
+    other.command = [word.replace(other.address, "0.0.0.0:7100") for word in other.command]
+    known.init().start()
+    with sites.network.inside(2):
+        (node,) = known.start_nodes(1, join=known.address, host=sites.network.address(2))
+    store = cleanup.enter_context(plasmid.connect(node.socket))
+    job = store.job("cohort")
+    for stopped, next_leader in ((known, other), (other, known)):
+        next_leader.stop()
+        next_leader.start()
+        stopped.stop()
+        wait_until(lambda it=next_leader: it.has_logged("leading"), "the other leads")
+        stopped.start()
+        wait_until(lambda: jobs_or_none(store) == [job], "the node has found it")
+
+
+def jobs_or_none(store):
+    with contextlib.suppress(plasmid.NodeUnreachable):
+        return store.jobs()
+
+
+def test_a_log_is_read_however_slow_the_link_to_etcd_is(single, cleanup):
+    """The catalog runs beside the node. A page of the log takes several times its patience."""
+    (site,) = single.start_etcd()
+    site.enter = ["nsenter", f"--net={single.network.namespace(1)}"]
+    site.host, site.address = 1, f"{single.network.address(1)}:7100"
+    site.use(f"--etcd={single.urls[0]}").init().start()
+    store = cleanup.enter_context(plasmid.connect(single.start_nodes(1)[0].socket))
+    job = store.job("cohort", detached=True)
+    keys = [f"{number:01000}" for number in range(6000)]
+    store.put_many([b""] * len(keys), job=job, keys=keys)
+    site.stop()
+    single.network.cap(0, 40e6)
+    site.start()
+    wait_until(lambda: site.has_logged("leading"), "it leads")
+    wait_until(lambda: jobs_or_none(store), "the node is back")
+    assert list(store.keys(job)) == keys
+
+
+def test_a_catalog_that_has_taken_over_and_cannot_read_its_log_is_not_healthy(single):
+    (site,) = single.start_etcd()
+    site.init()
+    for number in range(1, 12):
+        site.etcdctl("put", f"/plasmid/log/{number:016x}", "x" * 100_000)
+    site.enter = ["nsenter", f"--net={single.network.namespace(1)}"]
+    site.host, site.address = 1, f"{single.network.address(1)}:7100"
+    single.network.cap(0, 20e3)
+    site.use(f"--etcd={single.urls[0]}").start()
+    wait_until(lambda: site.get("/health")[0] == 503, "it says so")
+    for _ in range(40):
+        time.sleep(0.05)
+        assert site.get("/health")[0] == 503
+
+
+def test_one_name_for_all_members_outlives_each(scratch, cleanup):
+    sites = EtcdSites(3, scratch, cleanup, "--timeout=2s").start_etcd()
+    (hosts := scratch / "hosts").write_text("".join(f"{site.ip} etcd.test\n" for site in sites))
+    script = f'mount --bind {hosts} /etc/hosts && RESOLV_MULTI=on exec "$@"'
+    sites[0].init().use("--etcd=http://etcd.test:2379").start(
+        "unshare", "-m", "sh", "-c", script, "sh"
+    )
+    store = cleanup.enter_context(plasmid.connect(sites.start_nodes(1)[0].socket))
+    job = store.job("cohort")
+    for site in sites:
+        site.etcd.kill()
+        site.etcd.wait()
+        wait_until(lambda: jobs_or_none(store) == [job], "it uses another member")
+        site.start_etcd()
+        wait_until(lambda site=site: site.etcdctl("get", "x").returncode == 0, "it is back")
 
 
 def test_an_empty_prefix_is_an_error_and_init_overwrites_nothing(single):

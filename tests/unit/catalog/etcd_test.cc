@@ -63,12 +63,17 @@ struct FakeEtcd {
     if (fate == 0 && method == "txn") delayed.push_back(request);
     if (fate == 0) return fail(ErrorCode::kNodeUnreachable, "it is late");
     const json reply = method == "txn" ? txn(request) : method == "range" ? range(request) : json();
-    if (fate == 1) return fail(ErrorCode::kNodeUnreachable, "its answer is lost");
+    if (reply.contains("kvs") && reply["kvs"].size() > most_chunks)
+      return fail(ErrorCode::kNodeUnreachable, "its answer is too large");
+    if (fate == 1 || std::exchange(loses_next_answer, false))
+      return fail(ErrorCode::kNodeUnreachable, "its answer is lost");
     return reply;
   }
 
   Random random{1};
   bool is_calm = true;
+  bool loses_next_answer = false;
+  std::size_t most_chunks = SIZE_MAX;
   std::map<std::string, std::string> keys;  // The values stay in base64.
   std::vector<json> delayed;
 };
@@ -161,6 +166,36 @@ TEST_F(AboveEtcd, AStandbyThatFollowsTheLogEndsWithTheSameRows) {
     EXPECT_FALSE(leader_->commit({.rows = {{"never", "stored"}}}));
     std::swap(leader_, standby);
   }
+}
+
+TEST_F(AboveEtcd, ALogIsReadThoughAnAnswerMayHaveOnlyFifteenChunks) {
+  Rows confirmed = take_over();
+  for (int i = 0; i < 100; ++i) {
+    const Batch batch{.rows = {{std::to_string(i), "small"}}};
+    ASSERT_TRUE(leader_->commit(batch));
+    batch.apply_to(confirmed);
+  }
+  etcd_.most_chunks = 15;
+  const std::unique_ptr<Storage> successor = open_etcd({}, client());
+  Result<Rows> rows = successor->load();
+  for (int looks = 0; looks < 3 && !rows; ++looks) rows = successor->load();
+  EXPECT_TRUE(rows && *rows == confirmed);
+}
+
+TEST_F(AboveEtcd, AStandbyCatchesUpInOneLook) {
+  take_over();
+  for (int i = 0; i < 500; ++i) ASSERT_TRUE(leader_->commit({.rows = {{std::to_string(i), "x"}}}));
+  const std::unique_ptr<Storage> standby = open_etcd({.timeout = std::chrono::hours(1)}, client());
+  EXPECT_FALSE(standby->load());
+  EXPECT_EQ(standby->rows(), leader_->rows());
+}
+
+TEST_F(AboveEtcd, ABatchIsStoredAfterASignOfLifeHasFailed) {
+  take_over();
+  etcd_.loses_next_answer = true;
+  ASSERT_FALSE(leader_->commit({}));
+  ASSERT_TRUE(leader_->commit({.rows = {{"b", "2"}}}));
+  EXPECT_EQ(take_over().at("b"), "2");
 }
 
 TEST_F(AboveEtcd, ADeposedLeaderConfirmsNotEvenARead) {
