@@ -38,6 +38,9 @@ SeaweedFS also checked the signatures of keys with spaces, `+`, `%` and a new li
 ## Checksums
 Uploads had none at first, so Object Lock refused them, and a damaged pack could replace a good save. A signed SHA-256 does not satisfy Object Lock. CRC32C is cheaper, but older servers ignore it, and a multipart upload must declare it in three places. Every server checks `Content-MD5`, and Boost has the hash.
 
+With SeaweedFS and four nodes on three cores, a save of 5,000 uneven objects took 1.8 s without the sums and 2.1 s with them, and rclone took 2.2 s to upload the same files. An earlier pair, on a busier machine, had 5.5 and 2.4 s.
+rclone's own server makes an empty file of an empty directory's key, which the last listing of an upload first took for another's object.
+
 ## Snapshots of buckets and of keys
 A snapshot of a bucket is a path's dataset whose key is a digest of the listing. So the keeper, the swarm and eviction needed no change, and the node still knows nothing of S3. A job's keys are read through the same three calls as a bucket, with the ref for an ETag.
 

@@ -42,6 +42,7 @@ bool read_section(const std::string& path, const std::string& heading, Profile& 
   bool is_inside = false;
   std::string service;
   for (std::string raw; std::getline(file, raw);) {
+    if (raw.starts_with("\xef\xbb\xbf")) raw.erase(0, 3);  // A byte order mark.
     std::string line = boost::trim_copy(raw);
     if (line.empty() || line.starts_with('#') || line.starts_with(';')) continue;
     if (raw.front() == line.front()) service.clear();

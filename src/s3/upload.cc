@@ -7,6 +7,7 @@
 #include <boost/uuid/detail/md5.hpp>
 #include <cstring>
 #include <deque>
+#include <set>
 
 #include "base/units.h"
 #include "os/process.h"
@@ -44,7 +45,7 @@ Result<std::string> content_md5(const Upload& upload, Extent range, const Bucket
                                        sodium_base64_VARIANT_ORIGINAL));
 }
 
-// A gateway may list directories that were not written, or none that were.
+// A gateway may list directories that were not written, or none that were, or make files of them.
 struct FileCount {
   void add(const std::string& key, std::uint64_t size) {
     files += key.ends_with('/') ? 0 : 1;
@@ -230,13 +231,17 @@ Result<> Bucket::upload_directory(const std::string& prefix, std::span<const Upl
   if (!done || is_taken) return done ? uploader.taken() : done;
   FileCount wanted;
   FileCount found;
-  for (const Upload& upload : uploads) wanted.add(upload.key, upload.size);
+  std::set<std::string> directories;
+  for (const Upload& upload : uploads) {
+    wanted.add(upload.key, upload.size);
+    if (upload.key.ends_with('/')) directories.insert(upload.key);
+  }
   const std::size_t first = std::min<std::size_t>(uploads.size(), 1);
   done = uploader.write(0, first)
              .and_then([&] { return uploader.write(first, uploads.size()); })
              .and_then([&] {
                return list(prefix, [&](const Object& object) {
-                 found.add(object.key, object.size);
+                 if (!directories.contains(object.key + '/')) found.add(object.key, object.size);
                  return true;
                });
              });

@@ -118,6 +118,8 @@ def serve(request: Request) -> Response:
     failures |= {"gone": ("NoSuchUpload", 404)}
     if fault in failures:
         return error(*failures[fault])
+    if fault == "flattened":
+        target = target.rstrip("/")
     hidden = {"whole": "Range", "replaced-unchecked": "If-Match"}.get(fault)
     headers = [(name, value) for name, value in request.headers if name != hidden]
     with lock:

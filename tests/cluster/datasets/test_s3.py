@@ -360,7 +360,7 @@ s3 =
 sts =
   endpoint_url = http://127.0.0.1:9
 """
-    keys = b"[our lab]\nAWS_ACCESS_KEY_ID=dummy\naws_secret_access_key: dummy-secret\n"
+    keys = b"\xef\xbb\xbf[our lab]\nAWS_ACCESS_KEY_ID=dummy\naws_secret_access_key: dummy-secret\n"
     write_tree(bucket.home, {".aws/config": config.encode(), ".aws/credentials": keys})
     unset = dict.fromkeys([*KEYS, "AWS_ENDPOINT_URL"], "")
     bucket.put("s3://lab/x", **unset, **{variable: "our lab"})

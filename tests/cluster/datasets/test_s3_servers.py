@@ -45,6 +45,13 @@ def test_an_upload_is_whole_on_such_a_server(bucket, here, scratch, faults):
     assert bucket.contents() == {f"calls/{key}": data for key, data in TREE.items()}
 
 
+def test_an_upload_succeeds_on_a_gateway_that_makes_a_file_of_a_directory(bucket, here, scratch):
+    name = datasets.put(here, write_tree(scratch / "calls", {"a": b"1", "void": None}))
+    bucket.fail("PUT void/ flattened 1")
+    assert bucket.plasmid("get", name, "-o", "s3://lab/calls").returncode == 0
+    assert bucket.contents() == {"calls/a": b"1", "calls/void": b""}
+
+
 def test_an_upload_removes_an_object_whose_answers_were_all_lost(bucket, here, scratch):
     name = datasets.put(here, write_tree(scratch / "calls", TREE))
     bucket.fail("POST uploadId lost 1")
