@@ -310,7 +310,13 @@ class AsyncStore(AsyncShuffles):
         part: tuple[int, int] = (0, 1),
     ) -> Job:
         """Makes a detached job from a save."""
-        return await self._run(partial(self.store.load, url, part=part), None, timeout)
+        load = partial(self.store.load, url, part=part)
+        async with time_limit(timeout, self.store):
+            return await self._listen().on_a_thread(load, undo=self._end if part[1] == 1 else None)
+
+    def _end(self, job: Job) -> None:
+        with contextlib.suppress(Error):
+            self.store.end_job(job, timeout=0)
 
     async def end_job(self, job: Job, timeout: float | None = None) -> None:
         """Frees all the job's objects. If this is cancelled, the job ends all the same."""
@@ -320,8 +326,7 @@ class AsyncStore(AsyncShuffles):
             await listener.finish_regardless(listener.queue.end_job(job), timeout)
         except asyncio.CancelledError:
             # The queue may not have sent it yet, and ends with this store or its event loop.
-            with contextlib.suppress(Error):
-                self.store.end_job(job, timeout=0)
+            self._end(job)
             raise
 
     async def free(self, refs: Ref | Iterable[Ref], timeout: float | None = None) -> None:

@@ -126,8 +126,16 @@ class Listener:
             self._interrupted.add(request)
             raise
 
-    async def on_a_thread(self, call: Callable[[], T], scope: Scope | None = None) -> T:
-        """For the program's own code, and for reading files. A cancellation ends its waits."""
+    async def on_a_thread(
+        self,
+        call: Callable[[], T],
+        scope: Scope | None = None,
+        undo: Callable[[T], None] | None = None,
+    ) -> T:
+        """For the program's own code, and for reading files. A cancellation ends its waits.
+
+        If the call succeeds all the same, `undo` gets its result, on any thread.
+        """
         ticket, context = _native.Ticket(self.queue, 0, scope), contextvars.copy_context()
         outcome: Future[T] = Future()
 
@@ -138,11 +146,18 @@ class Listener:
                 except BaseException as error:
                     outcome.set_exception(error)
 
+        def undo_if_made(done: Future[T]) -> None:
+            if undo is not None and not done.cancelled() and done.exception() is None:
+                undo(done.result())
+
         # Or a loop on a daemon thread could keep a program that has ended from ever exiting.
         is_daemon = threading.current_thread().daemon and not threading.main_thread().is_alive()
         try:
             threads.submit(work, daemon=is_daemon)
             return await asyncio.wrap_future(outcome)
+        except asyncio.CancelledError:
+            outcome.add_done_callback(undo_if_made)
+            raise
         finally:
             ticket.cancel()
             outcome.cancel()

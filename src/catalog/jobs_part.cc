@@ -59,6 +59,12 @@ bool JobsPart::knows_of_founding(OwnerId share) {
 }
 
 void JobsPart::on_loaded() {
+  host_.members().on_change([this](const MembersPart::Life& life) {
+    if (life.fate == wire::LifeFate::kMember) return;
+    for (const JobId id : driven_from({life.incarnation})) {
+      if (jobs_.contains(id) && jobs_.at(id).info.is_provisional()) end(id);
+    }
+  });
   for (const auto& [incarnation, life] : host_.members().lives()) {
     if (!life.has_ended()) unheard_.insert(incarnation);
   }
@@ -104,7 +110,7 @@ void JobsPart::save(const Job& job) {
   Fields value;
   value.add(info.quota).add(info.creator).add(info.creator_node).add(info.copies);
   value.add(info.has_default_copies).add(info.made_at_ns).add_list(info.label_text());
-  value.add(job.maker).add(clock_.count()).add(info.parent);
+  value.add(job.maker).add(clock_.count()).add(info.parent).add(info.has_named_copies);
   host_.put(kLivingJobs, Fields().add(info.id), value);
 }
 
@@ -135,6 +141,7 @@ bool JobsPart::load(Table table, FieldReader& key, FieldReader& value) {
   value.take<Duration::rep>();  // The last use, by `clock_`.
   if (const JobId parent = jobs_[info.id].info.parent = value.take<JobId>(); parent != JobId{})
     children_[{parent, std::string(info.label_text())}] = info.id;
+  jobs_[info.id].info.has_named_copies = value.take<std::uint16_t>();
   return table == kLivingJobs && wire::is_made_by_worker(info.id);
 }
 

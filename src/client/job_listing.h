@@ -21,9 +21,10 @@ struct JobListing {
 // If it `is_hasty`, it waits for no silent node.
 Result<JobListing> list_job(Session& session, JobId job, Deadline& deadline, bool is_hasty = false);
 
-// As Client::job. If `is_shared`, it gives any detached job that has this label already.
+// As Client::job. One that is `for_load` is provisional. If it is detached, it is instead shared:
+// this gives any detached job that has the label already.
 Result<Job> make_job(Session& session, std::string_view label, const JobOptions& options,
-                     bool is_shared);
+                     bool for_load);
 std::string id_text(JobId job);
 
 // The job, and then its shuffles. Gives kJobEnded only on the catalog's word.

@@ -72,7 +72,8 @@ Result<Job> Client::job(std::string_view label, const JobOptions& options) {
 }
 
 Result<Job> make_job(Session& session, std::string_view label, const JobOptions& options,
-                     bool is_shared) {
+                     bool for_load) {
+  const bool is_shared = for_load && options.detached;
   const std::uint32_t copies = options.copies.value_or(kDefaultCopies);
   const auto valid = check_job_label(label).and_then(
       [&] { return check_copies(session, options.copies.value_or(1)); });
@@ -90,6 +91,7 @@ Result<Job> make_job(Session& session, std::string_view label, const JobOptions&
                     .made_at_ns = os::wall_clock_ns(),
                     .parent = is_shared ? *id : JobId{}};
   std::ranges::copy(label, job.label.begin());
+  if (for_load && !is_shared) job.make_provisional();
   Call call(session);
   call.send(wire::MakeJob{0, job});
   const auto done = call.wait_for<wire::Done>(deadline, 1);

@@ -88,8 +88,12 @@ void Ledger::merge(std::span<const wire::JobState> states) {
     if (fate == Fate::kEnded) on_ended(job.id);
     if (!wire::is_made_by_worker(job.id) || has_ended(job.id)) continue;
     Entry& entry = jobs_[job.id];
+    const bool is_same_label = entry.job && entry.job->label == job.label;
     entry.job.reset();
     if (fate == Fate::kLives) {
+      if (!is_same_label) {
+        for (const OwnerId share : entry.shares) relabel(share, job);
+      }
       entry.job = job;
       if (job.parent != JobId{}) children_.emplace(job.parent, job.id);
       entry.known_at = cluster_.catalog.position();
@@ -100,13 +104,18 @@ void Ledger::merge(std::span<const wire::JobState> states) {
   }
 }
 
+// A load gives its job another label at its end.
+void Ledger::relabel(OwnerId id, const wire::JobInfo& job) {
+  if (Share* share = cluster_.shares.find(id)) share->job.label = job.label;
+}
+
 void Ledger::add(const Share& share) {
   const JobId id = share.job.id;
   if (!wire::is_made_by_worker(id)) return;
   if (has_ended(id)) return ended_shares_.push_back(share.id);
   Entry& entry = jobs_[id];
   entry.shares.insert(share.id);
-  if (entry.job && entry.known_at != wire::CatalogPosition{}) return;
+  if (entry.job && entry.known_at != wire::CatalogPosition{}) return relabel(share.id, *entry.job);
   entry.job = share.job;
   if (share.job.parent != JobId{}) children_.emplace(share.job.parent, id);
   entry.job->has_named_copies = 0;

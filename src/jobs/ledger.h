@@ -77,6 +77,7 @@ class Ledger final : private catalog::Follower {
   catalog::Pending watch(std::span<const JobId> ids, catalog::Patience patience, OnReply then);
   void merge(const catalog::Reply& reply);
   void merge(std::span<const wire::JobState> states);
+  void relabel(OwnerId id, const wire::JobInfo& job);
   void tell_of_driver(OwnerId driver, JobId id, bool is_connected);
   Duration unused_for(JobId id) const;
   void record_ends();

@@ -37,11 +37,16 @@ struct JobInfo {
   Address creator_node{};   // Zero if the catalog takes the driver for gone.
   std::uint16_t copies = 1;
   std::uint16_t has_default_copies = 0;  // Nobody asked for that number. See Replicate.
-  std::uint16_t has_named_copies = 0;    // Only for a share: its puts have asked for their number.
-  std::int64_t made_at_ns = 0;           // As in Book.
+  // For a share: its puts have asked for their number. For a job itself, see is_provisional().
+  std::uint16_t has_named_copies = 0;
+  std::int64_t made_at_ns = 0;                   // As in Book.
   std::array<char, Job::kLongestLabel> label{};  // Padded with zeros.
   // A shuffle is a child job. It has its parent's settings, counts as part of it, and ends with it.
   JobId parent{};
+
+  // A load's. Nobody has been given it yet, so it also ends when its creator's node goes.
+  bool is_provisional() const { return has_named_copies != 0 && creator != OwnerId{}; }
+  void make_provisional() { has_named_copies = 1; }
 
   JobId top() const { return parent == JobId{} ? id : parent; }
   std::string_view label_text() const { return {label.begin(), std::ranges::find(label, '\0')}; }

@@ -383,10 +383,9 @@ Result<> Loader::finish() {
 
 Result<Job> make_job_for(Session& session, const SavedJob& saved, SavePart part,
                          Deadline& deadline) {
-  const bool is_shared = part.count > 1;
-  JobOptions options{.wait = deadline.left(), .quota = saved.quota, .detached = is_shared};
+  JobOptions options{.wait = deadline.left(), .quota = saved.quota, .detached = part.count > 1};
   if (saved.copies != 0) options.copies = static_cast<std::uint32_t>(saved.copies);
-  return make_job(session, label_while_loading(saved, part), options, is_shared);
+  return make_job(session, label_while_loading(saved, part), options, true);
 }
 
 Result<Job> load_one_part(Client& client, Session& session, Place& place, Deadline& deadline,

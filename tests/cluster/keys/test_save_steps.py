@@ -280,6 +280,19 @@ def test_a_load_never_ends_with_a_loss(start_cluster, stepped, scratch, is_in_sh
     assert store.load(place).label == "cohort"
 
 
+def test_a_load_whose_node_crashes_leaves_no_job(start_cluster, stepped, scratch, saved):
+    cluster = start_cluster(2, timeout=TIMEOUT)
+    store, node = cluster.connect(0), cluster.nodes[1]
+    mine = cluster.connect(1).job("loading cohort")
+    load = stepped(f"store.load('{scratch}/place')", PLASMID_SOCKET=node.socket)
+    while not any(store.keys(job) for job in store.jobs()):
+        assert load.take()
+    node.restart()
+    wait_until(lambda: store.jobs() == [mine], "only the user's own job outlives the node")
+    assert load.status() == 1
+    check_loaded(store, store.load(scratch / "place"), saved)
+
+
 def test_a_save_leaves_out_a_shuffle_that_is_freed_at_any_step(here, stepped, scratch):
     job = here.job("cohort")
     here.put(b"GATTACA", job=job, key="calls")

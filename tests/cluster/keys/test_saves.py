@@ -197,6 +197,23 @@ def test_asyncio_saves_and_loads(cluster, here, job, scratch):
     assert contents(here, asyncio.run(main())) == DATA
 
 
+def test_an_asyncio_load_that_is_cancelled_just_as_it_ends_leaves_no_job(here, job, scratch):
+    here.save(job, scratch)
+    here.end_job(job)
+
+    async def main():
+        load = asyncio.create_task(plasmid.aio.AsyncStore(here).load(scratch))
+        await asyncio.sleep(0)
+        wait_until(lambda: [it.label for it in here.jobs()] == ["cohort"], "its thread has ended")
+        time.sleep(0.1)  # Without this, the cancellation might still reach the call itself.
+        load.cancel()
+        with pytest.raises(asyncio.CancelledError):
+            await load
+
+    asyncio.run(main())
+    wait_until(lambda: here.jobs() == [], "its job has ended")
+
+
 def save_in_parts(store, job, place, numbers, count: int = 3) -> list[bool]:
     return [store.save(job, place, part=(number, count)) for number in numbers]
 

@@ -6,7 +6,7 @@ from pathlib import Path
 import pytest
 
 import plasmid
-from support import KIB, MIB, pattern
+from support import KIB, MIB, pattern, wait_until
 
 DATA = {key: pattern(ord(key), 5 * MIB) for key in "abcd"}  # A pack each.
 
@@ -101,6 +101,24 @@ def test_what_full_stores_have_held_loads_in_as_many(start_cluster, scratch, siz
     assert loaded == {key: ref.size for key, ref in cluster.connect(0).keys(job).items()}
 
 
+def test_a_part_that_is_run_again_needs_no_room_twice(start_cluster, scratch):
+    store = start_cluster(1, store="32MiB", full_timeout=1).connect(0)
+    with store.job("cohort", quota="13MiB") as job:
+        shuffle = store.shuffle(job, "by-gene", producers=4, partitions=1)
+        for producer in range(4):
+            store.write_shuffle(shuffle, producer, [(0, pattern(producer, 3 * MIB))])
+        store.save(job, scratch)
+    for pack in list(scratch.glob("*.pack")):
+        pack.rename(scratch / "aside")
+        with pytest.raises(plasmid.ObjectCorrupt):
+            for number in range(2):
+                store.load(scratch, part=(number, 2))
+        (scratch / "aside").rename(pack)
+        job = [store.load(scratch, part=(number, 2)) for number in range(2)][-1]
+        assert job.label == "cohort"
+        store.end_job(job)
+
+
 def test_a_load_passes_over_a_node_that_others_have_filled(start_cluster, place):
     cluster = start_cluster(3, store="32MiB", full_timeout=1)
     cluster.connect(1).put(bytes(30 * MIB))
@@ -118,6 +136,19 @@ def test_a_job_in_nearly_full_stores_is_saved(start_cluster, scratch):
     store.save(job, scratch)
     store.end_job(job)
     assert len(store.keys(store.load(scratch))) == 232
+
+
+def test_every_node_names_a_loaded_job_by_its_own_label(start_cluster, place):
+    cluster = start_cluster(2, store="32MiB", full_timeout=0.1)
+    cluster.connect(0).load(place)
+
+    def refusal(node: int) -> str:
+        with pytest.raises(plasmid.StoreFull) as full:
+            cluster.connect(node).put(bytes(30 * MIB))
+        return str(full.value)
+
+    for node in range(2):
+        wait_until(lambda node=node: 'job "cohort"' in refusal(node), "it has heard")
 
 
 def test_a_path_that_was_a_url_is_refused(here, scratch, monkeypatch):
