@@ -23,7 +23,7 @@ The review also found that bwa and minimap2 load private copies of their indexes
 1. Nothing is mounted, and nothing reads a command's text.
 2. A snapshot behaves as a temporary, read-only `cp -RLp`, or the run exits with 125.
 3. It is a whole directory, with links followed. So neither a sibling nor a link's target can be missing, which were version 1's wrong answers. If one entry cannot be copied, the caller gets the master.
-4. Its path is random. A name made from the content could be squatted after a cleaning of `/dev/shm`.
+4. Its path is random. A name made from the content could be squatted after a cleaning of `/dev/shm`. A run with `--job` reaches it [through a link of the caller's own](bugs/commands-retry-differed-by-its-snapshots-path.md).
 5. It stays until the command's last descendant ends. Open files would not do, since a script has none between two tools. The run's guard stays behind for that, with the lock on the tree.
 6. The run holds a read lease on each file, unless that is immutable. Root gets the master or a private copy, since write bits do not stop it.
 7. At the end, the leases, the tree's inodes and ctimes, and the master's key are checked.

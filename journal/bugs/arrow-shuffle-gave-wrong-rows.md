@@ -16,4 +16,4 @@ Status: fixed.
 
 **Test.** `test_random_tables_keep_their_rows_and_equal_keys_meet`, `test_a_set_of_columns_is_sorted`, `test_concat_has_all_rows_when_a_read_goes_on_after_an_error` and `test_no_row_gets_the_index_label_of_another`.
 
-**Cost.** None for flat tables, whose pieces keep their bytes. Those of pandas frames, deep columns and large dictionaries change, so a lost producer must be rerun by the release that first ran it.
+**Cost.** None for flat tables, whose pieces keep their bytes. Those of pandas frames, deep columns and categorical ones change, so a lost producer must be rerun by the release that first ran it.

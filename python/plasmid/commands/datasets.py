@@ -227,9 +227,10 @@ def free(argv: list[str]) -> int:
     ]
     with plasmid.connect(args.socket) as store:
         for url in urls:
-            if isinstance(found := keys.find(store, url), dict):
+            found = keys.find(store, url)
+            if isinstance(found, dict) and found.keys() != {""}:  # That is an empty directory.
                 raise plasmid.InvalidArgument(f"{url} has keys under it: name each of them")
-            refs.append(found)
+            refs.append(found[""] if isinstance(found, dict) else found)
         unknown = {name.lower() for name in args.names if seems_mistyped(name)}
         if unknown:
             unknown -= {listed["name"] for listed in datasets.ls(store)}

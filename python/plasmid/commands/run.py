@@ -2,7 +2,6 @@
 
 import argparse
 import contextlib
-import itertools
 import os
 import re
 import shlex
@@ -13,11 +12,11 @@ from pathlib import Path
 
 import plasmid
 from plasmid import datasets
-from plasmid._native import Snapshot, sweep_datasets, take_snapshot
 from plasmid.commands import keys
 from plasmid.commands.common import copy_count, describe, node_parser, put_into, utf8
 from plasmid.commands.files import open_output, spool_path, standard_stream, write_and_block_signals
-from plasmid.commands.jobs import JOB_HELP, job_named
+from plasmid.commands.inputs import Inputs, is_stored
+from plasmid.commands.jobs import JOB_HELP
 from plasmid.commands.outputs import link_targets, stage
 from plasmid.commands.supervise import (
     IGNORED_SIGNALS,
@@ -45,19 +44,19 @@ def run(argv: list[str]) -> int:
     args = _parse(argv)
     try:
         with plasmid.connect(args.socket) as store, contextlib.ExitStack() as held:
+            inputs = Inputs(store, held)
             if args.job is not None:
-                args.job = _check_job(store, args)
+                args.job = inputs.job_named(args.job)
+                _check_keys(store, args)
             if args.output:
                 _check_copies(store, args.copies or 1)
                 writers = Writers([path for _, path in args.output])
-            has_puts = any(_is_stored(source) for _, source in args.input + args.snapshot)
+            has_puts = any(is_stored(source) for _, source in args.input + args.snapshot)
             spool = _make_spool(args, held) if has_puts else None
-            if spool:
-                _copy_keys(store, args, spool)
-            snapshots = _take_snapshots(store, args, spool, held)
-            status = _run_command(args, snapshots)
+            inputs.take(args, spool)
+            status = _run_command(args, inputs)
             if status == 0 and args.output:
-                status = _release_and_save(args, list(snapshots.values()), spool, writers, held)
+                status = _release_and_save(args, inputs, spool, writers, held)
     except (plasmid.Error, OSError) as error:
         status = complain(describe(error))
     exit_as(status)
@@ -71,26 +70,10 @@ def _check_copies(store: plasmid.Store, copies: int) -> None:
         )
 
 
-def _check_job(store: plasmid.Store, args: argparse.Namespace) -> plasmid.Job:
-    job = job_named(store, args.job)
+def _check_keys(store: plasmid.Store, args: argparse.Namespace) -> None:
     for key, _ in args.output:
         with contextlib.suppress(plasmid.Timeout):  # A bad key raises another.
-            store.lookup(job, key, timeout=0)
-    return job
-
-
-def _is_stored(source: str) -> bool:
-    return datasets.is_name(source) or source.startswith((keys.SCHEME, "s3://"))
-
-
-def _copy_keys(store: plasmid.Store, args: argparse.Namespace, spool: Path) -> None:
-    """Each input from keys becomes a private, read-only copy, under its key's last name."""
-    for number, (name, url) in enumerate(args.input):
-        if url.startswith(keys.SCHEME):
-            last = os.path.basename(url.rstrip("/"))
-            path = spool / f"keys-{name}" / (last if last.strip(".") else name)
-            keys.copy_to(store, keys.find(store, url), path, 0o555)
-            args.input[number] = name, os.fspath(path)
+            store.lookup(args.job, key, timeout=0)
 
 
 def _make_spool(args: argparse.Namespace, held: contextlib.ExitStack) -> Path:
@@ -114,38 +97,13 @@ def _refuse_to_save(spool: Path, saved: set[str]) -> None:
         )
 
 
-def _take_snapshots(
-    store: plasmid.Store, args: argparse.Namespace, spool: Path | None, held: contextlib.ExitStack
-) -> dict[str, Snapshot]:
-    """Puts come first, since a path that finds no room can be read where it is."""
-    puts = [(name, source) for name, source in args.input if _is_stored(source)]
-    for _, path in (each for each in args.input if each not in puts):
-        if not os.access(path, os.R_OK, effective_ids=True):
-            os.stat(path)
-            raise plasmid.InvalidArgument(f"{path}: Permission denied")
-    written = [path for _, path in args.output] + [args.names] * bool(args.names)
-    written += filter(os.path.isfile, map(os.path.realpath, ("/proc/self/fd/1", "/proc/self/fd/2")))
-    for (_, source), path in itertools.product(args.snapshot, written):
-        if Path(os.path.realpath(path)).is_relative_to(os.path.realpath(source)):
-            raise plasmid.InvalidArgument(
-                f"{path} is in {source}, which must not change while its snapshot is in use"
-            )
-    snapshots = {}
-    for name, source in puts + sorted(args.snapshot, key=lambda it: not _is_stored(it[1])):
-        snapshots[name] = snapshot = take_snapshot(store, source, None, spool or "")
-        held.callback(snapshot.close)
-        if snapshot.note and (name, source) in args.snapshot:
-            complain(snapshot.note)
-    return snapshots
-
-
-def _run_command(args: argparse.Namespace, snapshots: dict[str, Snapshot]) -> int:
+def _run_command(args: argparse.Namespace, inputs: Inputs) -> int:
     typed = dict(args.output)
     typed |= {name: _absolute(path) for name, path in args.input if name}
-    typed |= {name: snapshot.path for name, snapshot in snapshots.items()}
+    typed |= inputs.paths
     paths = {name: _from_anywhere(path) for name, path in typed.items()}
     for name, source in args.snapshot + args.input:
-        if name in snapshots:
+        if name in inputs.paths:
             _refuse_name_in_script(args.command, name, source, os.path.basename(paths[name]))
     command = [_fill_in(word, paths, typed) for word in args.command]
     status, has_left_some = supervise(
@@ -153,11 +111,10 @@ def _run_command(args: argparse.Namespace, snapshots: dict[str, Snapshot]) -> in
         _environment(paths),
         waits_for_all=bool(args.output),
         harmless=args.harmless_signal,
-        after_all=sweep_datasets if snapshots else None,
+        after_all=inputs.sweep if inputs.paths else None,
     )
     try:
-        for snapshot in snapshots.values():
-            snapshot.check()
+        inputs.check()
     except plasmid.Error as error:
         failure = complain(str(error))
         status = status if status < 0 else failure  # A status of 1 may be an answer.
@@ -296,7 +253,7 @@ def _input(text: str) -> tuple[str, str]:
     name, _, value = text.partition("=")
     if not NAME.fullmatch(name) or name == text:
         return _unnamed(text)
-    if os.path.exists(text) and not (os.path.exists(value) or _is_stored(value)):
+    if os.path.exists(text) and not (os.path.exists(value) or is_stored(value)):
         return _unnamed(text)
     return _named(text)
 
@@ -304,7 +261,7 @@ def _input(text: str) -> tuple[str, str]:
 def _unnamed(text: str) -> tuple[str, str]:
     if not text:
         raise argparse.ArgumentTypeError("a path is empty")
-    if not _is_stored(text):
+    if not is_stored(text):
         return "", text
     if not os.path.exists(text):
         raise argparse.ArgumentTypeError(f"a put has no path of its own: give --input NAME={text}")
@@ -356,7 +313,7 @@ def _environment(variables: dict[str, str]) -> list[bytes]:
 
 def _release_and_save(
     args: argparse.Namespace,
-    snapshots: list[Snapshot],
+    inputs: Inputs,
     spool: Path | None,
     writers: Writers,
     held: contextlib.ExitStack,
@@ -365,10 +322,10 @@ def _release_and_save(
     writers.end_pipes(args.names)
     if status := run_undoably(lambda: _check_outputs(args, writers)):
         return status
-    shared = [snapshot for snapshot in snapshots if not snapshot.note]
+    shared = [snapshot for snapshot in inputs.snapshots if not snapshot.note]
     going = tuple(f"{os.path.dirname(snapshot.path)}/" for snapshot in shared)
     staged = {}
-    for number, (_, path) in enumerate(args.output if snapshots else []):
+    for number, (_, path) in enumerate(args.output if inputs.snapshots else []):
         targets = link_targets(path)
         if any(f"{target}/".startswith(going) for target in targets):
             spool = spool or _make_spool(args, held)
@@ -380,7 +337,7 @@ def _release_and_save(
     for snapshot in shared:
         if staged:
             snapshot.check()
-        snapshot.close()
+        inputs.release(snapshot)
     save = _save_outputs if args.job is None else _save_under_keys
     return run_undoably(lambda: save(args, staged))
 

@@ -122,7 +122,9 @@ class Snapshot::State {
     dataset_.reset();
     note = fmt::format("{} is read from {}: {}", source_,
                        path.empty() ? "a private copy" : "its master copy", *why_not);
-    return path.empty() ? copy_put(client, options.temporary_directory, deadline) : Result<>();
+    if (path.empty()) return copy_put(client, options.temporary_directory, deadline);
+    return SourceTree::watch(given_, std::move(master_), steps_within(deadline, source_))
+        .map([this](SourceTree watched) { master_ = std::move(watched); });
   }
 
   Result<> check(const Wait& wait) const {

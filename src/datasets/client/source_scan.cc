@@ -201,8 +201,13 @@ class SourceTree::Scanner {
 
   Result<> leave_out(const Found& found, std::string why, int error = 0) {
     if (is_put()) return refuse(found.path, why);
-    tree_.left_out_.push_back({found.path, version_of(found.status), std::move(why), error,
-                               resolver_.resolve(found.path).value_or(found.path)});
+    Version version = version_of(found.status);
+    version.kind = found.kind;
+    if (S_ISREG(version.mode)) note_tick(found.status);
+    tree_.left_out_.push_back({found.path, version, std::move(why), error});
+    if (!tree_.terms_.is_whole)
+      tree_.left_out_.back().real = resolver_.resolve(found.path).value_or(found.path);
+    if (loops_ > 0) ++left_out_in_loops_;
     if (tree_.left_out_.size() == kMostLeftOut) give_up(tree_.left_out_.front());
     return {};
   }
@@ -240,7 +245,16 @@ class SourceTree::Scanner {
       tree_.left_out_.back().is_listed = is_directory;
       if (level == 0) give_up(tree_.left_out_.front());
     }
-    return is_directory ? add_children(found, self, level + 1) : Result<>();
+    if (!is_directory) return {};
+    const int is_loop = why_not == kIsLoop ? 1 : 0;
+    loops_ += is_loop;
+    return add_children(found, self, level + 1).map([&] { loops_ -= is_loop; });
+  }
+
+  // A link to a directory above the root may lead to all the machine's files.
+  bool has_enough() const {
+    if (tree_.terms_.is_whole) return loops_ > 0 && left_out_in_loops_ >= kMostLeftOut;
+    return !tree_.why_no_copy_.empty() || tree_.outgrows_room_;
   }
 
   const char* why_not_copied(const Found& found, bool is_link) const {
@@ -362,6 +376,7 @@ class SourceTree::Scanner {
       const std::string why = fmt::format("it is more than {} levels deep", wire::kMostLevels);
       if (!has_link_ && self != kLeftOut) return refuse(tree_.root_, why);
       give_up({tree_.root_, {}, why});
+      return {};
     }
     std::optional<std::vector<std::string>> names = names_in(found.directory);
     if (!names) {
@@ -372,7 +387,7 @@ class SourceTree::Scanner {
 
     above_.push_back(identity_of(found.status));
     for (const std::string& name : *names) {
-      if (!tree_.why_no_copy_.empty() || tree_.outgrows_room_) break;
+      if (has_enough()) break;
       if (auto added = add(found.directory.get(), found.path / name, self, level); !added)
         return added;
     }
@@ -391,6 +406,8 @@ class SourceTree::Scanner {
   std::map<Status, std::uint32_t> first_names_;
   std::uint64_t directory_times_ = 0;
   std::uint64_t room_so_far_ = 0;
+  int loops_ = 0;  // Those that the entry is under.
+  std::size_t left_out_in_loops_ = 0;
   bool has_file_ = false;  // That is copied.
   bool has_link_ = false;  // In a path, and copied.
   Duration longest_tick_{};

@@ -190,20 +190,23 @@ SourceTree::Version SourceTree::version_at(const fs::path& path) {
   return version_of(status);
 }
 
-// Of a file that was left out, only the size and the time of modification are believed.
+// Of a file on an unknown filesystem, only the size and the time of modification are believed.
 Result<fs::path> SourceTree::find_change(const fs::path& path, const Step& step) const {
   const Result<SourceTree> now = scan(path, terms_, step);
   if (!now && now.error().code != ErrorCode::kInvalidArgument) return fail(now.error());
   if (!now) return path;
   const auto looks_same = [](const LeftOut& one, const LeftOut& other) {
-    return one.path == other.path &&
-           (!S_ISREG(one.version.mode) || (one.version.size() == other.version.size() &&
-                                           one.version.modified() == other.version.modified()));
+    const Version& was = one.version;
+    if (one.path != other.path || (was.mode & S_IFMT) != (other.version.mode & S_IFMT))
+      return false;
+    if (!S_ISREG(was.mode)) return true;
+    if (was.kind <= Filesystem::Kind::kMemory) return was.status == other.version.status;
+    return was.size() == other.version.size() && was.modified() == other.version.modified();
   };
   const auto [before, after] = std::ranges::mismatch(left_out_, now->left_out_, looks_same);
   if (before != left_out_.end()) return before->path;
   if (after != now->left_out_.end()) return after->path;
-  if (now->key_ == key_) return fs::path();
+  if (now->key_ == key_) return find_hidden_change(step);
   for (std::size_t i = 0; i < versions_.size(); ++i) {
     fs::path file = master_path(i);
     if (S_ISREG(versions_[i].mode) && version_at(file).status != versions_[i].status) return file;

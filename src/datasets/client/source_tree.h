@@ -3,6 +3,7 @@
 
 #include <array>
 #include <filesystem>
+#include <optional>
 #include <vector>
 
 #include "base/time.h"
@@ -28,6 +29,7 @@ class SourceTree final : public DatasetSource {
     Purpose purpose = Purpose::kPut;
     std::uint64_t room = 0;
     gid_t node_group = 0;
+    bool is_whole = false;  // The scan goes on when it is clear that there will be no copy.
   };
 
   using Status = std::array<std::uint64_t, 6>;  // A file's device, inode, size and times.
@@ -79,6 +81,11 @@ class SourceTree final : public DatasetSource {
   std::filesystem::path master_path(std::size_t entry) const;
   const Version& version(std::size_t entry) const { return versions_.at(entry); }
 
+  // For a caller who reads the master itself: `scanned` if that is whole, or else a new scan. From
+  // its return, find_change() sees every change, as far as the filesystem allows.
+  static Result<SourceTree> watch(const std::filesystem::path& path,
+                                  std::optional<SourceTree> scanned, const Step& step);
+
   // Scans `path` in the same way. Gives something that differs, or else an empty path.
   Result<std::filesystem::path> find_change(const std::filesystem::path& path,
                                             const Step& step) const;
@@ -101,12 +108,16 @@ class SourceTree final : public DatasetSource {
                                       const Step& step);
   Result<bool> copy_and_compare(const Destination& destination, const Step& step) const;
   Result<> wait_until_changes_show(const Step& step) const;
+  Result<> expose_writers(const Step& step);
+  Result<std::filesystem::path> find_hidden_change(const Step& step) const;
 
   Terms terms_;  // Its room is zero if links are left out.
   std::filesystem::path root_;
   wire::Manifest manifest_;
   std::vector<Version> versions_;  // For each entry.
   std::vector<LeftOut> left_out_;
+  std::vector<std::pair<std::size_t, std::uint64_t>>
+      sums_;  // Of those left out that are in memory.
   wire::DatasetKey key_;
   wire::DatasetKey dated_key_;
   // A digest of the directories and links that led to the files. Unlike the key, it shows a change
