@@ -8,6 +8,7 @@ Status: fixed.
 - After `ObjectLost` and a rerun, a second `concat` of the same read lacked the first producers' rows.
 - Rows got the pandas index labels of the first producer's rows, or none.
 - A slice with a fixed-size list of fixed-size lists gave rows the values of others.
+- Chunks with different dictionaries lost the order of their categories, and half floats their values, as PyArrow unified them. Such chunks now stay apart.
 
 **Cause.** In that order: the columns were hashed in the order of `by`, which Python salts. `concat` dropped what it had taken. Arrow keeps an evenly spaced index as a note in the schema, which each piece got whole. And PyArrow 27's `take` misplaces such a slice.
 

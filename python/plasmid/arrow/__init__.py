@@ -49,22 +49,29 @@ def partition(
     table, size = table.replace_schema_metadata(table.schema.metadata or {}), table.nbytes
     slicers = [_slices(batch, names, partitions, size) for batch in _joined(table)]
     tables = (pa.Table.from_batches(map(next, slicers), table.schema) for _ in range(partitions))
-    return list(enumerate(map(to_piece, tables)))
+    return list(enumerate(map(_stream_of, tables)))
+
+
+def _groups(table: pa.Table) -> Iterator[list[pa.RecordBatch]]:
+    """Runs of batches that can be made one."""
+    group: list[pa.RecordBatch] = []
+    size, dictionaries, fragile = 0, [], columns.fragile(table.schema)
+    for batch in filter(len, table.to_batches()):
+        own = [each for at in fragile for each in columns.dictionaries_in(batch[at])]
+        if group and (size + batch.nbytes > _JOINED_BYTES or own != dictionaries):
+            yield group
+            group, size = [], 0
+        group.append(batch)
+        size, dictionaries = size + batch.nbytes, own
+    yield group
 
 
 def _joined(table: pa.Table) -> Iterator[pa.RecordBatch]:
-    """Its rows in as few batches as can hold them."""
-    batches = [batch for batch in table.to_batches() if len(batch)]
-    ends = itertools.accumulate(batch.nbytes for batch in batches)
-    for _, group in itertools.groupby(batches, lambda _: next(ends) // _JOINED_BYTES):
-        first, *rest = parts = list(group)
-        if first.nbytes > _JOINED_BYTES:
-            yield first
-            parts = rest
+    for group in _groups(table):
         try:
-            yield from pa.Table.from_batches(parts, table.schema).combine_chunks().to_batches()
+            yield from pa.Table.from_batches(group, table.schema).combine_chunks().to_batches()
         except (pa.ArrowInvalid, pa.ArrowNotImplementedError):  # Not all dictionaries can be one.
-            yield from parts
+            yield from group
 
 
 def _slices(
@@ -95,7 +102,10 @@ def _slices(
 
 def to_piece(table: pa.Table | pa.RecordBatch) -> pa.Buffer:
     """The table in Arrow's stream format, for a program that chooses partitions by itself."""
+    return _stream_of(columns.writable(table))
 
+
+def _stream_of(table: pa.Table | pa.RecordBatch) -> pa.Buffer:
     def write(sink: Any) -> None:
         with pa.ipc.new_stream(sink, table.schema) as stream:
             stream.write(table)

@@ -71,13 +71,26 @@ def _with_children(array: pa.Array, change: _Change) -> pa.Array:
     return pa.Array.from_buffers(kind, len(array), buffers, children=children)
 
 
+def _is_unwritable(kind: pa.DataType) -> bool:
+    """Arrow's stream format mistakes these for their entries."""
+    coded = pa.DictionaryType | pa.BaseExtensionType
+    return pa.types.is_dictionary(kind) and isinstance(kind.value_type, coded)
+
+
+def writable(table: pa.Table | pa.RecordBatch) -> pa.Table | pa.RecordBatch:
+    if not any(_has(kind, _is_unwritable) for kind in table.schema.types):
+        return table
+    table = table if isinstance(table, pa.Table) else pa.Table.from_batches([table])
+    batches = (batch.take(np.arange(len(batch))) for batch in plain(table).to_batches())
+    return pa.Table.from_batches(batches, plain(table.slice(0, 0)).schema)
+
+
 def _is_involved(kind: pa.DataType) -> bool:
     """Whether PyArrow takes no rows from it, or the wrong ones from a slice of it."""
-    is_doubly_coded = pa.types.is_dictionary(kind) and pa.types.is_dictionary(kind.value_type)
     children = (kind.field(at).type for at in range(kind.num_fields))
     is_deep = any(_has(child, pa.types.is_nested) for child in children)
     is_rare = pa.types.is_run_end_encoded(kind) or pa.types.is_union(kind)
-    return kind.id in _VIEWS or is_doubly_coded or is_deep or is_rare
+    return kind.id in _VIEWS or _is_unwritable(kind) or is_deep or is_rare
 
 
 def _plain(array: pa.Array) -> pa.Array:
@@ -89,7 +102,8 @@ def _plain(array: pa.Array) -> pa.Array:
         return _plain(array.values).take(np.searchsorted(array.run_ends, places, side="right"))
     if pa.types.is_dictionary(kind):
         entries = _plain(array.dictionary)
-        entries = entries.dictionary_decode() if pa.types.is_dictionary(entries.type) else entries
+        if _is_unwritable(kind):
+            return entries.take(array.indices)
         return pa.DictionaryArray.from_arrays(array.indices, entries, ordered=kind.ordered)
     is_leaf = kind.num_fields == 0 and not isinstance(kind, pa.BaseExtensionType)
     return array if is_leaf else _with_children(array, _plain)
@@ -127,3 +141,21 @@ def _shares(kind: pa.DataType) -> bool:
 def sharing(schema: pa.Schema) -> list[int]:
     """The columns for which the stream of a slice would have more than its own rows."""
     return [at for at, kind in enumerate(schema.types) if _has(kind, _shares)]
+
+
+def fragile(schema: pa.Schema) -> list[int]:
+    """The columns whose order, or whose values, PyArrow spoils when it unifies dictionaries."""
+
+    def is_fragile(kind: pa.DataType) -> bool:
+        return pa.types.is_dictionary(kind) and (kind.ordered or kind.value_type == pa.float16())
+
+    return [at for at, kind in enumerate(schema.types) if _has(kind, is_fragile)]
+
+
+def dictionaries_in(array: pa.Array) -> list[pa.Array]:
+    if pa.types.is_dictionary(array.type):
+        return [array.dictionary]
+    if not _has(array.type, pa.types.is_dictionary):
+        return []
+    children = [array.storage] if isinstance(array, pa.ExtensionArray) else _parts(array)[1]
+    return [each for child in children for each in dictionaries_in(child)]

@@ -203,6 +203,9 @@ class PlasmidFileSystem(AbstractFileSystem):
         files, directories = [], set()
         for name, ref in under.items():
             steps = name[len(path) + 1 :].split("/")
+            is_hidden = not steps[-1] and ref.size > 0 and len(steps) <= (depth or len(steps)) + 1
+            if is_hidden or (depth == 1 and not steps[0] and len(steps) > 1):
+                raise plasmid.InvalidArgument(f"no path can lead to the key {name!r}: free it")
             for count in range(1, min(len(steps), depth or len(steps)) + 1):
                 if steps[count - 1] and count == len(steps):
                     files.append(_entry(name, ref))

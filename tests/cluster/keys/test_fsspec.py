@@ -269,6 +269,13 @@ def test_a_key_that_is_also_a_directory_hides_nothing(fs):
     assert list(fs.walk("cohort")) == [("cohort", ["a"], ["a"]), ("cohort/a", [], ["b"])]
 
 
+@pytest.mark.parametrize("key", ["done/", "a//b", "/a"])
+def test_a_key_that_no_path_leads_to_is_not_passed_over(fs, here, key):
+    here.put(b"A", job=here.jobs()[0], key=key)
+    with pytest.raises(plasmid.InvalidArgument, match="no path"):
+        list(fs.walk("cohort"))
+
+
 @pytest.mark.parametrize("cache", ["readahead", "blockcache", "none"])
 def test_an_open_file_and_its_pickled_copy_stay_with_their_object(fs, cache):
     fs.pipe("cohort/k", data := pattern(1, MIB))

@@ -193,3 +193,21 @@ def test_a_table_that_is_too_large_for_one_batch_is_taken_from_in_several(monkey
     table = pa.table({"key": range(1000), "read": ["A" * 100] * 1000})
     (part,) = shuffled([pa.Table.from_batches(table.to_batches(100))], count=1)
     assert part.equals(table) and 1 < part["read"].num_chunks < 5
+
+
+@pytest.mark.parametrize(
+    "kind, ordered, entries",
+    [
+        (pa.float16(), False, [[10.0, 95.0], [50.0]]),
+        (pa.string(), True, [["lo", "hi"], ["lo", "mid", "hi"]]),
+        (pa.int64(), False, [range(100), range(100, 200)]),
+    ],
+)
+def test_chunks_may_have_dictionaries_that_cannot_be_made_one(kind, ordered, entries):
+    def chunk(own):
+        codes = pa.array(range(len(own)), pa.int8())
+        return pa.DictionaryArray.from_arrays(codes, pa.array(own, kind), ordered=ordered)
+
+    column = pa.chunked_array(map(chunk, entries))
+    (part,) = shuffled([pa.table({"key": column})], count=1)
+    assert part["key"].chunks == column.chunks

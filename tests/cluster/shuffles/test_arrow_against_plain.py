@@ -16,7 +16,7 @@ LEAVES = {
     pa.bool_(): [False, True],
     pa.int8(): range(-3, 9),
     pa.uint64(): [0, 1, 2**63, 2**64 - 1],
-    pa.float32(): [0.5, -1.0, float("inf")],
+    **dict.fromkeys([pa.float16(), pa.float32()], (0.5, -1.0, float("inf"))),
     pa.decimal128(9, 2): [decimal.Decimal("1.50"), decimal.Decimal(-7)],
     pa.timestamp("ms"): [datetime.datetime(year, 1, 1) for year in (1960, 2020)],
     pa.binary(2): [b"AC", b"GT"],
@@ -92,6 +92,8 @@ def test_random_tables_keep_their_rows_and_equal_keys_meet(monkeypatch, seeds):
         tables, count = [table_of(seed, rng, first) for first in (0, 1000)], rng.choice([1, 3, 20])
         written = [plasmid.arrow.partition(table, "a", count) for table in tables]
         assert written == [plasmid.arrow.partition(table, "a", count) for table in tables], seed
+        whole = plasmid.arrow.concat([(0, plasmid.arrow.to_piece(tables[0]))])
+        assert whole.to_pylist() == tables[0].to_pylist(), seed
         places, rows = {}, []
         for number, pieces in enumerate(zip(*written, strict=True)):
             (part := plasmid.arrow.concat(pieces)).validate(full=True)
