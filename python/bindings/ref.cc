@@ -40,8 +40,10 @@ const Ref& used(nb::handle self) {
 
 int is_true(PyObject* self) { return may_use(self) ? 1 : -1; }
 
-// hasattr() would otherwise find that a value lacks what it has.
+// A value may have an `id` too, and hasattr() would find that it lacks what it has.
 PyObject* get_attribute(PyObject* self, PyObject* name) {
+  if (running_tasks > 0 && PyUnicode_GetLength(name) > 0 && PyUnicode_ReadChar(name, 0) != '_')
+    return may_use(self) ? PyObject_GenericGetAttr(self, name) : nullptr;
   PyObject* found = PyObject_GenericGetAttr(self, name);
   if (found != nullptr || running_tasks == 0) return found;
   PyErr_Clear();
@@ -188,8 +190,7 @@ void bind_ref(nb::module_& module) {
   add(
       "parse", [](std::string_view text) { return unwrap(Ref::parse(text)); }, "text"_a,
       "Reads what str(ref) gave.");
-  add_property(
-      "size", [](nb::handle self) { return used(self).size; }, "The object's size in bytes.");
+  add_property("size", [](const Ref& ref) { return ref.size; }, "The object's size in bytes.");
   add_property(
       "id", [](const Ref& ref) { return ref.id.to_string(); },
       "Text that no other object has. Error messages name the object by it.");

@@ -13,8 +13,8 @@ import math
 import sys
 import threading
 import weakref
-from collections.abc import Callable, Iterator
-from types import FrameType
+from collections.abc import Callable, Iterable, Iterator
+from types import BuiltinMethodType, FrameType, FunctionType, MethodType
 from typing import Any
 
 from plasmid import _native
@@ -64,7 +64,9 @@ class _Guard:
     def __init__(self, unread: list[Any]) -> None:
         self.threads = [threading.current_thread()]
         self.threads += filter(None, (each() for each in _helpers.copy().values()))
+        self.thread_id, self.greenlet = threading.get_native_id(), _current_greenlet()
         self.has_ended = False
+        self.misuse: str | None = None  # A library may have caught its TypeError.
         self.is_lenient = False
         self.own_until = math.inf
         self.given: dict[int, Any] = {}
@@ -75,13 +77,27 @@ class _Guard:
                 self.given[id(each)] = each
             elif kind not in _SCALARS and id(each) not in seen:
                 seen[id(each)] = each
-                self.may_be_given_more |= hasattr(kind, "__next__") or not may_hold_data(kind)
-                unread += data_of(each) if may_hold_data(kind) else ()
+                self.may_be_given_more |= _brings_items(kind)
+                unread += _held_by(each)
         self.began = _native.begin_guard(check, loading.current)
 
     def note_read(self, classes: list[type]) -> None:
         """If no other argument can hide a ref, any that turns up may have come under `unread`."""
         self.is_lenient = self.may_be_given_more and _TRANSPARENT.issuperset(classes)
+
+    def raise_misuse(self) -> None:
+        if self.misuse:
+            raise TypeError(self.misuse)
+
+    def is_on_this_stack(self) -> bool:
+        """For code with a context of its own. Other greenlets of its thread may be the driver's."""
+        if self.thread_id != threading.get_native_id():
+            return False
+        each = _current_greenlet()
+        while each is not None and each is not self.greenlet:
+            spawner = getattr(each, "spawning_greenlet", None)  # gevent's parent is its hub.
+            each = (spawner and spawner()) or each.parent
+        return each is self.greenlet
 
     def knows(self, ref: Any, other: Any) -> bool:
         if self.is_lenient or id(ref) in self.given:
@@ -95,6 +111,29 @@ class _Guard:
         return self.began <= made_at < self.own_until and (
             maker == threading.get_native_id() or any(maker == at.native_id for at in self.threads)
         )
+
+
+def _current_greenlet() -> Any:
+    module = sys.modules.get("greenlet")
+    return module.getcurrent() if hasattr(module, "getcurrent") and module else None
+
+
+def _brings_items(kind: type) -> bool:
+    """Whether it is an iterator, a queue, a pipe, a future or a manager's proxy."""
+    if any(hasattr(kind, name) for name in ("__next__", "__anext__", "__await__")):
+        return True
+    is_ours = str(kind.__module__).partition(".")[0] == "plasmid"
+    names = ("get_nowait", "empty", "recv", "result", "ready", "_callmethod")
+    return not (is_ours or may_hold_data(kind)) and any(hasattr(kind, name) for name in names)
+
+
+def _held_by(holder: Any) -> Iterable[Any]:
+    kind = type(holder)
+    if kind is FunctionType:
+        return [holder.__closure__, holder.__defaults__, holder.__kwdefaults__]
+    if kind in (MethodType, BuiltinMethodType):
+        return [holder.__self__]
+    return data_of(holder) if may_hold_data(kind) else ()
 
 
 _SCALARS = {int, float, str, bytes, bool, type(None)}
@@ -120,6 +159,12 @@ def guarding(unread: list[Any]) -> Iterator[_Guard]:
         _native.end_guard()
 
 
+def serve_current_task() -> None:
+    """For a thread of Plasmid's own that runs the program's code, in its caller's context."""
+    if (guard := _current.get()) is not None and threading.current_thread() not in guard.threads:
+        guard.threads.append(threading.current_thread())
+
+
 def make_known(refs: list[Any]) -> None:
     """The running task has asked for them as refs."""
     for guard in _guards_of_this_thread():
@@ -137,17 +182,23 @@ def check(ref: Any, other: Any = None) -> None:
     """For each use of a ref or a handle. `other` is what it is compared with."""
     if not (guards := _guards_of_this_thread()) or any(each.knows(ref, other) for each in guards):
         return
-    if not _is_for_plasmid(sys._getframe(1)):
-        raise TypeError(
+    if not _is_for_plasmid(sys._getframe()):
+        misuse = (
             f"this {type(ref).__name__} cannot be read, and a task has used it as a value; give it "
             "to the task in a list, a tuple or a dict's values, or name its parameter in `unread`"
         )
+        starters = getattr(threading.current_thread(), "_plasmid_tasks", ())
+        for guard in [each for each in guards if each.began in starters] or guards:
+            guard.misuse = misuse
+        raise TypeError(misuse)
 
 
 def _guards_of_this_thread() -> list[_Guard]:
     if (guard := _current.get()) is not None and not guard.has_ended:
         return [guard]
-    return list(_running) if _running and id(threading.current_thread()) in _helpers else []
+    if _running and id(threading.current_thread()) in _helpers:
+        return list(_running)
+    return [guard for guard in list(_running) if guard.is_on_this_stack()]
 
 
 def _is_for_plasmid(frame: FrameType | None) -> bool:
@@ -170,7 +221,8 @@ def _follow_threads() -> None:
 
     @functools.wraps(start)
     def start_and_follow(self: threading.Thread) -> None:
-        if _guards_of_this_thread() and not _is_for_plasmid(sys._getframe(1)):
+        if (guards := _guards_of_this_thread()) and not _is_for_plasmid(sys._getframe(1)):
+            vars(self)["_plasmid_tasks"] = {guard.began for guard in guards}
             _helpers[id(self)] = weakref.ref(self, functools.partial(_helpers.pop, id(self)))
             for guard in list(_running):
                 guard.threads.append(self)

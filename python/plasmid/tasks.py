@@ -70,7 +70,7 @@ def _connected(path: str) -> Store:
         return _connections[process, path]
 
 
-def _save_each(results: Iterable[Any], job: Job) -> list[Ref]:
+def _save_each(results: Iterable[Any], job: Job, check: Callable[[], None]) -> list[Ref]:
     """A generator's results are saved as they come. If one fails, none stays."""
     refs: list[Ref] = []
     batch: list[bytes] = []
@@ -93,6 +93,7 @@ def _save_each(results: Iterable[Any], job: Job) -> list[Ref]:
             else:
                 batch.append(b"".join(parts))  # The next result may use the same memory.
                 batched += size
+        check()
         earlier = refs.copy()
         save_batch()
         if earlier:  # A node may have crashed since they were saved, with their only copies.
@@ -150,8 +151,9 @@ class _Runner:
             result = self.function(*call.args, **call.kwargs)
             del call  # Its views would keep room from the result.
             if self.split:
-                return _save_each(result, job)
+                return _save_each(result, job, guard.raise_misuse)
             parts = values.to_parts(result, runtimes.reduce_code)
+            guard.raise_misuse()
             return _on_node(lambda store: store.put_joined(parts, job=job))
 
     def _unread_in(self, arguments: dict[str, Any]) -> list[Any]:

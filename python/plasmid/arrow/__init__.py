@@ -55,7 +55,8 @@ def partition(
 def _groups(table: pa.Table) -> Iterator[list[pa.RecordBatch]]:
     """Runs of batches that can be made one."""
     group: list[pa.RecordBatch] = []
-    size, dictionaries, fragile = 0, [], columns.fragile(table.schema)
+    dictionaries: list[pa.Array] = []
+    size, fragile = 0, columns.fragile(table.schema)
     for batch in filter(len, table.to_batches()):
         own = [each for at in fragile for each in columns.dictionaries_in(batch[at])]
         if group and (size + batch.nbytes > _JOINED_BYTES or own != dictionaries):

@@ -2,15 +2,22 @@
 
 import asyncio
 import collections
+import contextlib
+import contextvars
 import copy
+import dataclasses
+import datetime
 import functools
 import itertools
 import multiprocessing
 import queue
 import threading
 import types
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import Future, ThreadPoolExecutor
+from pathlib import Path
 
+import greenlet
+import numpy as np
 import polars as pl
 import pytest
 
@@ -22,7 +29,18 @@ def on_a_thread(call):
         return pool.submit(call).result()
 
 
+def caught(call):
+    with contextlib.suppress(TypeError):
+        return call()
+
+
 USES = {
+    "id": lambda it: it.id,
+    "home": lambda it: it.home,
+    "in NumPy, which catches errors": lambda it: np.array_equal([0], it),
+    "caught on a thread": lambda it: on_a_thread(lambda: caught(lambda: bool(it))),
+    "in a greenlet": lambda it: greenlet.greenlet(bool).switch(it),
+    "in a new context": lambda it: contextvars.Context().run(bool, it),
     "==": lambda it: it == "A",
     "reflected !=": lambda it: "A".__ne__(it) is NotImplemented and it != "A",
     "<": lambda it: it < "A",
@@ -203,3 +221,39 @@ def test_a_hidden_ref_may_be_read_freed_or_passed_on(here, job):
 
     assert here.get_value(plasmid.task(run)(job=job)) == (("A", ["A"], "AC"), ref)
     assert use_as_a_ref(ref)
+
+
+def test_a_split_task_that_has_caught_a_misuse_leaves_no_part(here, job):
+    ref = here.put_value(False)
+
+    @plasmid.task(split=True)
+    def parts():
+        yield bytes(2 << 20)
+        yield caught(lambda: bool(ref))
+
+    with pytest.raises(TypeError, match="cannot be read"):
+        parts(job=job)
+    assert here.refs(job) == []
+
+
+def test_only_what_can_bring_refs_under_unread_excuses_an_unknown_one(here, job):
+    hidden, ref = here.put_value(False, job=job), here.put_value("A", job=job)
+    pair = collections.namedtuple("Pair", "ref other")
+    record = dataclasses.make_dataclass("Record", ["ref", "other"])
+    for kind, other in itertools.product([pair, record], [Path(), job, datetime.date.min, len]):
+        sound = plasmid.task(lambda given: use_as_a_ref(given.ref), unread="given")
+        assert here.get_value(sound(kind(ref, other), job=job)) is True
+        with pytest.raises(TypeError, match="cannot be read"):
+            plasmid.task(lambda given: bool(hidden), unread="given")(kind(ref, other), job=job)
+    (future := Future()).set_result(ref)
+    for take in (future.result, lambda: ref, [ref].pop):
+        task = plasmid.task(lambda take: use_as_a_ref(take()), unread="take")
+        assert here.get_value(task(take, job=job)) is True
+
+
+def test_a_greenlet_that_no_task_has_started_is_not_guarded(here, job):
+    ref = here.put_value("A", job=job)
+    worker = greenlet.greenlet(plasmid.task(lambda: greenlet.getcurrent().parent.switch()))
+    worker.switch(job=job)
+    assert use_as_a_ref(ref) and greenlet.greenlet(use_as_a_ref).switch(ref)
+    assert here.get_value(worker.switch("A")) == "A"
