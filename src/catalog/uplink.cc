@@ -140,11 +140,7 @@ bool Uplink::flush() {
     stage_ = Stage::kResting;
   }
   if (connect_at() <= now) connect();
-  if (ping_at() <= now) {
-    wire::append(outbox(), wire::CatalogPing{.number = ++pings_});
-    pinged_at_ = now;
-    owed_since_ = std::min(owed_since_, now);
-  }
+  if (ping_at() <= now) ping();
   bool has_failed_any = false;
   while (!impatient_.empty() && gives_up_at(impatient_.front().began) <= now) {
     cancel(impatient_.front());
@@ -153,6 +149,12 @@ bool Uplink::flush() {
   }
   due_at_ = deadline();
   return has_failed_any;
+}
+
+void Uplink::ping() {
+  wire::append(outbox(), wire::CatalogPing{.number = ++pings_});
+  pinged_at_ = context_.now;
+  owed_since_ = std::min(owed_since_, context_.now);
 }
 
 bool Uplink::flush_embedded() {
@@ -258,6 +260,7 @@ void Uplink::on_ping(const wire::CatalogPing& ping) {
   is_connected() ? advance(ping.position) : void(offered_ = ping.position);
   if (ping.number <= last_pong_) return;
   last_pong_ = ping.number;
+  if (last_pong_ == pings_ && on_pong) on_pong(address_, pinged_at_);
   on_answer();
   // The next hello shows the catalog what it lacks.
   if (last_pong_ > pings_at_witness_ && position().revision < witnessed_.revision)

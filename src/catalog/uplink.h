@@ -30,6 +30,12 @@ class Uplink final : public Client {
   // False if the link must be reset. Both REQUIRE is_catalog_link(link).
   bool on_message(PeerId link, const wire::Message& message);
   void on_reset(PeerId link, Cause cause);
+  // Pings the catalog out of turn, unless a ping is open.
+  void probe() {
+    if (is_connected() && last_pong_ == pings_) ping();
+  }
+  // Told when each ping left that the catalog answers before the next.
+  std::function<void(const Address& catalog, Time asked)> on_pong;
   // True if it may have given the Core more to do.
   bool flush();
   Time deadline() const;
@@ -63,6 +69,7 @@ class Uplink final : public Client {
   Buffer& outbox();
   bool flush_embedded();
   void connect();
+  void ping();
   void lose(Cause cause);
   void pass_on(PeerId caller);
   bool on_own_message(const wire::Message& message);

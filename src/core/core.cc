@@ -48,6 +48,7 @@ Core::Core(const Settings& settings, MutableBytes memory, Links& links, WorkerLi
       jobs_(std::make_unique<jobs::Jobs>(*this, tools_)),
       next_owner_(settings.incarnation + 1) {
   tools_.jobs = jobs_.get();
+  uplink_->on_pong = std::bind_front(&OwnLink::on_catalog_pong, &transfer_.roster().own_link());
 }
 
 Core::~Core() = default;
@@ -334,6 +335,7 @@ void Core::flush() {
     for_each_member(tools_.throttles, [](Deferred& throttle) { throttle.flush(); });
   } while (flush_transfers() || !answered_.empty() || !jobs_->is_flushed() ||
            !tools_.deferred.empty() || (layer_ && layer_->flush()) || uplink_->flush());
+  if (transfer_.roster().own_link().flush()) uplink_->probe();
   tools_.meters.end_round();
   ticker_.run_if(needs_ticks(), now);
 }

@@ -206,6 +206,7 @@ void Forwarder::settle(Batch& batch, const Attempt& attempt) {
 }
 
 bool Forwarder::ask_another(Batch& batch) {
+  if (cluster_.roster.own_link().has_heard_no_member_for(Detector::kPatience)) return false;
   if (batch.asked.size() - batch.declined >=
       copies_of(batch.objects.front().ref.id.owner) + kMostPassedOver)
     return false;

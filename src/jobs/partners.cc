@@ -191,6 +191,8 @@ void Partners::on_overtaken(const Load& load) {
 
 // What waits for a partner that has been found slow may always go elsewhere. It is given little.
 bool Partners::may_hedge(const Load& load) {
+  const Time halfway = load.began + ((late_at(load) - load.began) / 2);
+  if (!cluster_.roster.own_link().may_blame(halfway)) return false;
   if (load.to == in_turn_) bytes_in_turn_ = kBytesInTurn;
   if (extra_bytes_ >= kHedgesInBurst * cost_of(load) && !lateness_.was_slow(load.to)) return false;
   extra_bytes_ += cost_of(load);

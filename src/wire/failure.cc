@@ -40,6 +40,8 @@ std::string_view explain(Cause cause) {
     case Cause::kSilent:
     case Cause::kLate:
       return "it did not answer within the timeout";
+    case Cause::kCutOff:
+      return "no other member has answered it within the timeout; check its network";
     case Cause::kRefused:
       return "it cannot be connected to; check that a node is running there";
     case Cause::kUnreachable:

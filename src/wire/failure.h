@@ -45,7 +45,8 @@ enum class Cause : std::uint8_t {
   kAlone,         // A node without --join.
   kNoMember,      // The node that was dialed has not joined, or has lost its name.
   kForeignObject,
-  kLate,  // Only advice, to go to another node. See Lateness.
+  kLate,    // Only advice, to go to another node. See Lateness.
+  kCutOff,  // No member answers the node that is named, so the fault is probably its own.
 };
 
 // Why something did not work for one object, small enough to send for each of thousands. The

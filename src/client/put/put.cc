@@ -87,7 +87,7 @@ class BatchWriter {
 
   bool take_detours() {
     if (stopped_ || replicator_) return false;
-    const auto moved = homes_.move_passed_over(results_, sources_, session_.address());
+    const auto moved = homes_.move_passed_over(results_, sources_, session_.address(), os::now());
     if (!moved.empty()) backlog_ = ScatterOrder(homes_.all(), moved);
     return !moved.empty();
   }
@@ -123,7 +123,7 @@ class BatchWriter {
       if (must_start_again_) break;
       if (must_pause_for(*oldest)) return false;
       replicator_->settle_oldest();
-      must_start_again_ = attempts_ < kMostAttempts && homes_.note_losses(*replicator_);
+      must_start_again_ = attempts_ < kMostAttempts && homes_.note_losses(*replicator_, os::now());
       if (must_start_again_) break;
     }
     return true;
@@ -292,7 +292,7 @@ class BatchWriter {
     if (!offsets) return fail(offsets.error());
     if (const Failure& failure = offsets->front().failure) {
       if (failure.cause == Cause::kNotBooked) return fail(on_not_booked(not_sent(failure)));
-      homes_.give_up_on(failure.node, not_sent(failure), failure.cause == Cause::kLate);
+      homes_.give_up_on(failure.node, not_sent(failure), failure.cause == Cause::kLate, os::now());
       return {};
     }
     look_ahead_of(batch);
@@ -339,7 +339,7 @@ class BatchWriter {
       const std::size_t index = batch.indexes[i];
       const Address& home = homes_[index];
       if (!saved[i] && saved[i].error().code == ErrorCode::kNodeUnreachable) {
-        homes_.give_up_on(home, saved[i].error(), batch.objects->has_passed_over(home));
+        homes_.give_up_on(home, saved[i].error(), batch.objects->has_passed_over(home), os::now());
       }
       if (!saved[i] && saved[i].error().code == ErrorCode::kStoreFull) {
         if (batch.objects->lacked_booking()) saved[i] = fail(on_not_booked(saved[i].error()));

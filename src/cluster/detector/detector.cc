@@ -170,6 +170,7 @@ void Detector::on_proof(const Party& party, Time asked) {
   const Ticks due = context_.tick_at(asked) + kProbeAfter;
   Node& node = node_at(party.node);
   note_answer(node, departure_of(party.node, asked));
+  own_link().on_answer(party.node, asked);
   if (asked >= node.refused) {  // An older proof may be from the process that has since died.
     node.trouble = Cause::kSilent;
     node.refused = Time::min();

@@ -83,6 +83,8 @@ class Detector {
   Detector(const Context& context, Peers& peers, Roster& roster)
       : context_(context), peers_(peers), roster_(roster) {}
 
+  OwnLink& own_link() const { return roster_.own_link(); }
+
   // `since` is when the call began. If the party has already failed that call, this gives the
   // failure instead of waiting. With kNever, only word that the owner has ended fails the call.
   [[nodiscard]] Failure wait(Wait& wait, const Party& party, Time since);

@@ -40,8 +40,11 @@ bool Lateness::is_silent(PeerId peer) const {
   const membership::Member* known = member(peer);
   if (known == nullptr || (!known->is_absent() && !known->is_suspect())) return false;
   if (known->state() == membership::State::kGone) return detector_.is_absent(peer);
-  return detector_.answered_at(peer) < context_.now - patience() &&
-         (known->is_absent() || !roster_.membership().says_it_is_slow(peers_.address(peer)));
+  if (detector_.answered_at(peer) >= context_.now - patience()) return false;
+  // In a small cluster, this node's own accusations are enough to make a suspect.
+  if (known->is_absent()) return roster_.own_link().may_blame(known->absent_since);
+  return !roster_.membership().says_it_is_slow(peers_.address(peer)) &&
+         roster_.own_link().may_blame(context_.now - context_.length_of(membership::kSilentAfter));
 }
 
 bool Lateness::is_late(PeerId peer) const {
@@ -49,6 +52,11 @@ bool Lateness::is_late(PeerId peer) const {
   if (slow != slow_.end() && slow->second.stalled_until > context_.now) return true;
   const membership::Member* known = peer == kSelf ? nullptr : member(peer);
   return (known != nullptr && known->state() == membership::State::kDraining) || is_silent(peer);
+}
+
+bool Lateness::may_pass_over(const Failure& why) const {
+  if (why.cause == Cause::kDraining || why.cause == Cause::kRefused) return true;
+  return why.is_silence() && !roster_.own_link().is_stalled();
 }
 
 std::size_t Lateness::slow_peers() const {
@@ -68,7 +76,9 @@ void Lateness::on_overtaken(PeerId peer, Duration held_up) {
 }
 
 void Lateness::on_slow_pong(PeerId peer, Awaited& awaited) {
-  if (++awaited.slow_pongs >= kSlowPongsToStall && is_idle_)
+  if (awaited.slow_pongs++ == 0) awaited.slow_since = context_.now;
+  if (is_idle_ && roster_.own_link().may_blame(awaited.slow_since) &&
+      awaited.slow_pongs >= kSlowPongsToStall)
     slow_[peer].stalled_until = context_.now + kStallLasts;
 }
 
@@ -210,9 +220,15 @@ void Lateness::review(PeerId peer, Awaited& awaited, Duration lived, std::size_t
     const bool is_excused =
         is_presumed || roster_.membership().says_it_is_slow(peers_.address(peer));
     const Cause trouble = detector_.blame(ErrorCode::kNodeUnreachable, peer).cause;
-    awaited.is_silent = awaited.is_silent || trouble == Cause::kRefused ||
-                        (awaited.unanswered_for >= limit && !is_excused) ||
-                        (awaited.unanswered_for >= limit / 2 && is_cut());
+    // The evidence is sought halfway, so that it is there when the peer's time is up.
+    const auto is_silent_for = [&](Duration length) {
+      return awaited.unanswered_for >= length / 2 &&
+             roster_.own_link().may_blame(awaited.since + (length / 2)) &&
+             awaited.unanswered_for >= length;
+    };
+    awaited.is_silent =
+        awaited.is_silent || trouble == Cause::kRefused || (!is_excused && is_silent_for(limit)) ||
+        (awaited.unanswered_for >= limit / 4 && is_cut() && is_silent_for(limit / 2));
   } else {
     must_ping = is_queued || quiet_for >= lived;
     if (is_presumed) must_ping = quiet_for >= limit / 2 || (quiet_for >= lived && is_cut());

@@ -6,6 +6,7 @@
 // not feed itself. A peer is *stalled* if its pongs keep coming slowly while this node's own link,
 // which has lately carried far more, stands idle. A peer is *slow* for a while once a forwarded
 // copy or a read has gone elsewhere rather than wait for it. Then it comes last for both.
+// No peer is silent or stalled without evidence that this node's own link works: see OwnLink.
 //
 // A writer's every call would meet further members of a silent rack, and wait for each anew. So
 // once two members of one rack keep it waiting, it pings the rest of that rack.
@@ -49,6 +50,8 @@ class Lateness {
   std::size_t slow_peers() const;
   // Whether it is a member, or has been. Any other name is more likely a mistake than a failure.
   bool is_known(PeerId peer) const { return member(peer) != nullptr; }
+  // Whether another node might succeed where one has failed for this reason.
+  bool may_pass_over(const Failure& why) const;
   Duration patience() const;
 
   void on_overtaken(PeerId peer, Duration held_up);
@@ -69,6 +72,7 @@ class Lateness {
     bool is_doubted = false;  // For its rack, until it answers.
     int looks = 0;
     int slow_pongs = 0;      // In a row.
+    Time slow_since{};       // The first of those.
     Time timed_at = kNever;  // When the open ping left, whatever else it has answered since.
   };
 

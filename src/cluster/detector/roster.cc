@@ -65,6 +65,14 @@ Roster::Roster(const Context& context, Peers& peers)
 
 Roster::~Roster() = default;
 
+bool Roster::on_message(PeerId link, const wire::Message& message) {
+  if (const auto ack = message.as<wire::HeartbeatAck>(); ack && !is_caller_link(link)) {
+    const Time asked = std::clamp(Time(Duration(ack->sent)), Time(), context_.now);
+    own_link_->on_heartbeat(peer_at(link), asked);
+  }
+  return membership_.on_message(view_link(link), message);
+}
+
 PeerId Roster::id_of(const membership::ViewLink& link) {
   const PeerId peer = peers_.id_of(link.peer);
   return link.is_dialed ? view_link_to(peer) : caller_link_from(peer);

@@ -6,6 +6,7 @@
 #include <span>
 #include <vector>
 
+#include "cluster/detector/own_link.h"
 #include "cluster/membership/membership.h"
 #include "cluster/peers.h"
 #include "ownership/directory/ring.h"
@@ -22,15 +23,15 @@ class Roster final : private membership::ViewLinks {
   // The shares of jobs, whose stewards follow from this view.
   Shares& shares() const { return *shares_; }
 
+  OwnLink& own_link() const { return *own_link_; }
+
   membership::Membership& membership() { return membership_; }
   const membership::Membership& membership() const { return membership_; }
   const Address& self() const { return context_.settings.self; }
   const membership::View& view() const { return membership_.view(); }
 
   // False if the link must be reset. REQUIRES: is_view_link(link)
-  bool on_message(PeerId link, const wire::Message& message) {
-    return membership_.on_message(view_link(link), message);
-  }
+  bool on_message(PeerId link, const wire::Message& message);
   void on_reset(PeerId link, Cause cause) {
     if (cause == Cause::kNoDescriptors) membership_.fall_behind();
     membership_.on_reset(view_link(link), cause == Cause::kRefused);
@@ -79,7 +80,9 @@ class Roster final : private membership::ViewLinks {
   // Brings nodes() up to date at once. True if it has changed.
   bool refresh();
   void refresh_soon() { refresh_at_ = context_.now; }
-  Time deadline() const { return std::min(membership_.deadline(), refresh_at_); }
+  Time deadline() const {
+    return std::min({membership_.deadline(), refresh_at_, own_link_->deadline()});
+  }
 
  private:
   Buffer& outbox(const membership::ViewLink& link) override;
@@ -110,6 +113,7 @@ class Roster final : private membership::ViewLinks {
   Time refresh_at_ = kNever;
   Time refreshed_at_ = Time::min();
   std::unique_ptr<Shares> shares_;
+  std::unique_ptr<OwnLink> own_link_ = std::make_unique<OwnLink>(context_, peers_, *this);
 };
 
 }  // namespace plasmid

@@ -50,6 +50,10 @@ class Membership {
   void look_for(const Address& address) {
     if (!options_.is_fixed) observer_.dial_once(address);
   }
+  // See Observer::probe().
+  bool probe_subjects(std::size_t most, const std::function<bool(const Address&)>& will_do) {
+    return observer_.probe(most, will_do);
+  }
   // To be called at each tick for as long as an owner on this node does not answer.
   void note_silent_owner() {
     must_speak_ = std::exchange(silent_owner_for_, kAskAfter) == 0 || must_speak_;

@@ -120,6 +120,7 @@ void Observer::dial(const Address& address, Watch& watch) {
       std::max(budget_spent_until_, now_) + Duration(std::chrono::seconds(1)) / kDialsPerSecond;
   watch.stage = Stage::kDialing;
   watch.dialed_at = now_;
+  watch.probed_at = kNever;
   watch.link_silent_for = watch.differed_for = watch.digests = 0;
   wire::append(links_.outbox({address, true}), wire::Observe{});
   gossip_.compare({address, true});
@@ -131,10 +132,25 @@ void Observer::send_heartbeat(const Address& address, Watch& watch) {
   wire::append(links_.outbox({address, true}), wire::Heartbeat{now_.time_since_epoch().count()});
 }
 
+bool Observer::probe(std::size_t most, const std::function<bool(const Address&)>& will_do) {
+  std::size_t asked = 0;
+  for (auto& [address, watch] : watches_) {
+    if (watch.stage != Stage::kOpen || watch.probed_at != kNever || !will_do(address)) continue;
+    watch.probed_at = now_;
+    wire::append(links_.outbox({address, true}), wire::Heartbeat{now_.time_since_epoch().count()});
+    if (++asked == most) break;
+  }
+  return asked > 0;
+}
+
 bool Observer::on_ack(const Address& subject, const wire::HeartbeatAck& ack) {
   const auto found = watches_.find(subject);
   if (found == watches_.end() || found->second.stage == Stage::kClosed) return false;
   Watch& watch = found->second;
+  if (Time(Duration(ack.sent)) == watch.probed_at) {
+    watch.probed_at = kNever;
+    return true;
+  }
   if (watch.has_refused || watch.owed_for >= kSilentAfter) on_changed();
   watch.stage = Stage::kOpen;
   watch.owes_answer = watch.has_refused = watch.is_vacant = false;

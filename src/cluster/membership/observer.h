@@ -5,6 +5,7 @@
 // which replaces a dead observer without any message.
 #pragma once
 
+#include <functional>
 #include <map>
 #include <vector>
 
@@ -26,6 +27,9 @@ class Observer {
   void dial_once(const Address& address) {
     if (Watch& watch = watches_[address]; watch.stage == Stage::kClosed) dial(address, watch);
   }
+  // Sends a heartbeat out of turn to at most `most` subjects that owe no answer to an earlier one.
+  // It accuses nobody. False if there was no such subject.
+  bool probe(std::size_t most, const std::function<bool(const Address&)>& will_do);
   // The view's members or their states have changed.
   void on_changed() {
     must_choose_ = true;
@@ -73,6 +77,7 @@ class Observer {
     Ticks unwanted_for = 0;
     std::uint32_t counter = 0;  // Of its record, when `owed_for` began.
     Time dialed_at = Time::min();
+    Time probed_at = kNever;    // Out of turn, if that has had no answer.
     std::uint64_t digests = 0;  // Both ends', combined, at the last answer. Zero if they agreed.
     Ticks differed_for = 0;     // Answers.
   };

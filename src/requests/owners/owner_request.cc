@@ -93,6 +93,18 @@ void LocateRequest::on_answer(const wire::In<wire::Located>& located) {
   mark_answered();
 }
 
+void ReplicateRequest::start() {
+  worker_.tools().ticking.push_back(*this);
+  OwnerRequest::start();
+}
+
+void ReplicateRequest::tick() {
+  const Time began = asked_at_ - std::chrono::milliseconds(request_.age_ms);
+  if (context_.tick_at(began) + Detector::kVerdictAfter > context_.ticks) return;
+  if (transfer_.roster().own_link().has_heard_no_member_for(Detector::kPatience))
+    on_party_failed({ErrorCode::kNodeUnreachable, Cause::kCutOff, context_.settings.self});
+}
+
 bool ReplicateRequest::may_do_with_fewer() const {
   const Share* share = transfer_.roster().shares().find(route_.owner);
   if (share == nullptr || request_.enough != 1) return false;
@@ -120,6 +132,7 @@ void ReplicateRequest::on_answer(const wire::In<wire::Replicated>& replicated) {
 
 void ReplicateRequest::answer(std::span<const Failure> failures) {
   forget();
+  Ticking::unlink();
   std::vector<wire::Outcome> outcomes;
   outcomes.reserve(failures.size());
   const Share* share = transfer_.roster().shares().find(route_.owner);

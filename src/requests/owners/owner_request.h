@@ -73,7 +73,9 @@ class LocateRequest final : public OwnerRequest {
   std::vector<std::uint64_t> objects_;
 };
 
-class ReplicateRequest final : public OwnerRequest {
+// The owner would ask one member after another for as long as there are any. So the request fails
+// once its put has lasted for a verdict, and no member has answered this node for as long.
+class ReplicateRequest final : public OwnerRequest, public Ticking {
  public:
   ReplicateRequest(Worker& worker, wire::Tag tag, const wire::In<wire::Replicate>& request,
                    std::span<const Pin> sources = {})
@@ -82,6 +84,8 @@ class ReplicateRequest final : public OwnerRequest {
         request_(request),
         objects_(request.items.begin(), request.items.end()) {}
 
+  void start() override;
+  void tick() override;
   void on_answer(const wire::In<wire::Replicated>& replicated) override;
   void on_party_failed(const Failure& failure) override {
     answer(std::vector(objects_.size(), failure));

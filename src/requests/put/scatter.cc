@@ -175,7 +175,8 @@ void Scatter::flush() {
 
 void Scatter::refuse(Drafts& drafts) {
   Failure why = transfer_.detector().blame(ErrorCode::kNodeUnreachable, failed_.back());
-  if (is_in_job_ && why.is_silence() && transfer_.lateness().is_known(failed_.back()))
+  const Lateness& lateness = transfer_.lateness();
+  if (is_in_job_ && lateness.may_pass_over(why) && lateness.is_known(failed_.back()))
     why.cause = Cause::kLate;
   drafts.refuse(why);
   failed_.pop_back();

@@ -143,7 +143,7 @@ Time Window::late_deadline() const {
 
 // While overdue pieces keep landing, their peers have not stalled: the receiver's own link is
 // dropping packets, and asking yet more peers would make that worse.
-void Window::expire() {
+void Window::expire(OwnLink* own_link) {
   while (late_deadline() <= context_.now) leave(late_.front());
   const bool is_congested = direction_ == Direction::kReceiving &&
                             last_late_delivery_ > context_.now - context_.length_of(kAskAfter);
@@ -151,10 +151,17 @@ void Window::expire() {
     Charge& charge = charges_.front();
     leave(charge);
     charge.is_overdue_ = true;
-    if (!is_congested) continue;
-    late_.push_back(charge);
+    unblamed_.push_back(charge);
     late_bytes_ += charge.bytes_in_window_;
     ++late_count_;
+  }
+  while (!unblamed_.empty()) {
+    const Time overdue_at = unblamed_.front().since_ + (patience() / 2);
+    if (own_link != nullptr && !own_link->has_worked_since(overdue_at)) {
+      if (!has_room()) own_link->may_blame(overdue_at);
+      return;
+    }
+    is_congested ? late_.push_back(take_front(unblamed_)) : leave(unblamed_.front());
   }
 }
 

@@ -3,7 +3,8 @@
 // The Budget is the hard ceiling. It has a half for each direction, or two nodes could each fill up
 // with grants and neither send. Under it, a Window keeps in flight only what fills the link, since
 // more is just a queue in front of small fetches. A Charge that is overdue leaves its window, so a
-// stalled peer delays no other, but stays under the ceiling until it is settled or reset.
+// stalled peer delays no other, but stays under the ceiling until it is settled or reset. While the
+// stall may be that of this node's own link, overdue charges make way for only a second window.
 #pragma once
 
 #include <algorithm>
@@ -15,6 +16,7 @@
 #include "base/containers.h"
 #include "base/units.h"
 #include "cluster/context.h"
+#include "cluster/detector/own_link.h"
 
 namespace plasmid {
 
@@ -124,7 +126,8 @@ class Window {
 
   // How long a Charge may be out before it is overdue.
   Duration patience() const;
-  void expire();
+  // Without `own_link`, that is taken to work.
+  void expire(OwnLink* own_link = nullptr);
   Time deadline() const;
 
  private:
@@ -144,8 +147,10 @@ class Window {
   List<Charge> charges_;  // Those not overdue, oldest first.
   std::uint64_t bytes_ = 0;
   std::uint64_t count_ = 0;
-  // Those that became overdue while the link was congested. They may add only a second window.
+  // Those that became overdue while the link was congested, and those whose peers cannot be blamed
+  // yet. Together they may add only a second window.
   List<Charge> late_;
+  List<Charge> unblamed_;
   std::uint64_t late_bytes_ = 0;
   std::uint64_t late_count_ = 0;
   Time last_late_delivery_ = Time::min();

@@ -242,7 +242,9 @@ std::vector<PeerId> Receiver::find_stalled() {
   if (context_.now < next_look_) return stalled;
   next_look_ = owing_.empty() ? kNever : context_.now + kShortestStall / 3;
   for (Inlet& inlet : owing_) {
-    inlet.is_stalled = context_.now - inlet.last_progress >= time_to_stall(inlet);
+    const Duration patience = time_to_stall(inlet);
+    inlet.is_stalled = context_.now - inlet.last_progress >= patience &&
+                       detector_.own_link().may_blame(inlet.last_progress + (patience / 2));
     if (inlet.is_stalled) stalled.push_back(inlet.peer);
   }
   return stalled;
@@ -259,7 +261,8 @@ std::vector<Receiver::Lag> Receiver::find_lagging() {
   for (Inlet& inlet : owing_) {
     const Time granted_at = inlet.granted.oldest().charge.since();
     if (context_.now - granted_at >= patience &&
-        (is_alone || inlet.last_progress > granted_at || inlet.is_stalled))
+        (is_alone || inlet.last_progress > granted_at || inlet.is_stalled) &&
+        detector_.own_link().may_blame(granted_at + (patience / 2)))
       lagging.push_back({inlet.peer, context_.now - granted_at, is_alone});
   }
   return lagging;
@@ -280,7 +283,7 @@ void Receiver::flush() {
   review_stripes();
   for (Window& window : windows_) {
     window.set_limit(congestion_.limit());
-    window.expire();
+    window.expire(&detector_.own_link());
   }
   // Lanes share the link as their windows do, so repairs get a fifth of it beside a read.
   if (read_at_ > context_.now - kShortestStall) {

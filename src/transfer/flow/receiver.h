@@ -38,7 +38,8 @@ class Receiver {
   void on_payload(PeerId link);
   void land(PeerId link, const wire::Piece& piece, std::uint64_t checksum);
 
-  // A peer has stalled if it owes pieces, and has sent no byte for several of its round trips.
+  // A peer has stalled if it owes pieces, and has sent no byte for several of its round trips
+  // while this node's own link worked.
   bool is_stalled(PeerId peer) const;
   // All stalled peers, or none if the last look was too recent.
   std::vector<PeerId> find_stalled();

@@ -348,8 +348,8 @@ Time Sender::deadline() const {
 void Sender::flush() {
   has_unpinned_ = false;
   copied_.flush();
-  window_.expire();
-  express_.expire();
+  window_.expire(&detector_.own_link());
+  express_.expire(&detector_.own_link());
   for (const PeerId peer : drained_) {
     if (Outlet* outlet = find_stable(outlets_, peer)) leave_leads_if_served(*outlet);
   }

@@ -300,6 +300,12 @@ void Search::seek_without_steward(Time since) {
   const Time lately = context.now - context.length_of(kAskAfter);
   if (std::max({started_, heard, sought_at_}) > lately && !is_steward_of_no_help(since)) return;
   if (tools_.detector.presumes_alive(owner_.node)) return;
+  // To ask every member would jam a link that has only stalled. Once that carries anything again,
+  // the members must have their time before a verdict.
+  OwnLink& own_link = tools_.detector.own_link();
+  const bool is_urgent = context.tick_at(since) + (kTicksPerTimeout / 2) < context.ticks;
+  if (!own_link.may_blame(lately + context.length_of(1)) && (!is_urgent || own_link.is_stalled()))
+    return;
   sought_at_ = context.now;
   tools_.roster.shares().seek(ref_.id);
 }

@@ -26,7 +26,7 @@ bool PushQueues::is_reason_to_pass_over(const PushOrder& order, const PushOrder:
   const Failure& why = item.failure;
   return why.code == ErrorCode::kNodeUnreachable && order.is_scatter_of_job() &&
          why.node == peers_.address(item.to) && lateness_.is_known(item.to) &&
-         (why.is_silence() || why.cause == Cause::kDraining);
+         lateness_.may_pass_over(why);
 }
 
 std::vector<OwnerId> PushQueues::scattering_to(PeerId peer) const {
