@@ -113,7 +113,7 @@ void Forwarder::on_reset(PeerId node) {
 }
 
 void Forwarder::flush() {
-  if (late_at_ <= cluster_.context.now) {
+  if (partners_.take_evidence() || late_at_ <= cluster_.context.now) {
     late_at_ = kNever;
     for (Batch& batch : batches_ | std::views::reverse) enlist(changed_, batch);
   }

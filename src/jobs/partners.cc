@@ -189,10 +189,20 @@ void Partners::on_overtaken(const Load& load) {
   lateness_.on_overtaken(load.to, cluster_.context.now - load.began);
 }
 
+bool Partners::take_evidence() {
+  if (unproved_since_ == kNever || !cluster_.roster.own_link().has_worked_since(unproved_since_))
+    return false;
+  unproved_since_ = kNever;
+  return true;
+}
+
 // What waits for a partner that has been found slow may always go elsewhere. It is given little.
 bool Partners::may_hedge(const Load& load) {
   const Time halfway = load.began + ((late_at(load) - load.began) / 2);
-  if (!cluster_.roster.own_link().may_blame(halfway)) return false;
+  if (!cluster_.roster.own_link().may_blame(halfway)) {
+    unproved_since_ = std::min(unproved_since_, halfway);
+    return false;
+  }
   if (load.to == in_turn_) bytes_in_turn_ = kBytesInTurn;
   if (extra_bytes_ >= kHedgesInBurst * cost_of(load) && !lateness_.was_slow(load.to)) return false;
   extra_bytes_ += cost_of(load);

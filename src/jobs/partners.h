@@ -50,6 +50,8 @@ class Partners {
   Time late_at(const Load& load) const;
   // Whether a late load may be sent to another partner too. It is then counted as extra.
   bool may_hedge(const Load& load);
+  // True once this node's own link is shown to work, if a hedge has waited for that.
+  bool take_evidence();
 
  private:
   struct Partner {
@@ -74,6 +76,7 @@ class Partners {
   PeerId in_turn_ = kSelf;
   std::uint64_t bytes_in_turn_ = 0;
   std::uint64_t turns_ = 0;
+  Time unproved_since_ = kNever;
   std::int64_t extra_bytes_ = 0;  // What hedges have cost, less what other loads have earned.
 };
 

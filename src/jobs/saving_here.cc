@@ -37,7 +37,7 @@ class ForwardedPut final : public Request, private Deferred {
     if (auto* call = worker_.find_request<Scatter>(scatter_)) call->on_sent();
     if (!sources_.empty()) {
       mark_answered();
-      return void(worker_.await_primaries(tag_, std::exchange(sources_, {})));
+      return void(worker_.await_primaries(tag_, std::exchange(sources_, {}), asked_at_));
     }
     jobs::Steward* steward = alone_ ? worker_.tools().jobs->find_steward(alone_->owner) : nullptr;
     if (const auto success =
@@ -78,7 +78,7 @@ bool Worker::save_here(wire::Tag tag, std::span<const Ref> refs, std::span<const
     return start<ForwardedPut>(tag, saved, scatter, std::move(outcomes),
                                copies.first(is_draining ? copies.size() : 0));
   }
-  if (is_draining) return await_primaries(tag, copies);
+  if (is_draining) return await_primaries(tag, copies, tools_.context.now);
   wire::append(outbox(), wire::Done{tag}, outcomes);
   return true;
 }
@@ -115,12 +115,17 @@ void Worker::give_way(std::span<const Pin> copies) {
                 [&](auto part) { tools_.transfer.peers().send(kSelf, leaving, part); });
 }
 
-bool Worker::await_primaries(wire::Tag tag, std::span<const Pin> copies) {
+bool Worker::await_primaries(wire::Tag tag, std::span<const Pin> copies, Time began) {
+  const auto age_ms = (tools_.context.now - began) / std::chrono::milliseconds(1);
   std::vector<std::uint64_t> numbers;
   for (const Pin& copy : copies) numbers.push_back(copy->id.number);
   const wire::Route route = route_here(copies.front(), tools_.context);
-  const wire::In<wire::Replicate> request{
-      {.route = route, .tag = tag, .copies = copies_of(route.owner), .enough = 1}, numbers};
+  const wire::In<wire::Replicate> request{{.route = route,
+                                           .tag = tag,
+                                           .copies = copies_of(route.owner),
+                                           .age_ms = static_cast<std::uint32_t>(age_ms),
+                                           .enough = 1},
+                                          numbers};
   handling_ = {wire::Replicate::kKind, {}};
   return start<ReplicateRequest>(tag, request, copies);
 }

@@ -112,7 +112,7 @@ class Worker {
   bool save_here(wire::Tag tag, std::span<const Ref> refs, std::span<const Pin> copies,
                  wire::Tag scatter = 0);
   // The last step of that on a draining node: the steward makes the primaries that are lacking.
-  bool await_primaries(wire::Tag tag, std::span<const Pin> copies);
+  bool await_primaries(wire::Tag tag, std::span<const Pin> copies, Time began);
 
   // Sends wire::Recall, if a stream has handed over a view since the last one.
   void recall_streamed_views();

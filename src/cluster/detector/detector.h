@@ -84,6 +84,8 @@ class Detector {
       : context_(context), peers_(peers), roster_(roster) {}
 
   OwnLink& own_link() const { return roster_.own_link(); }
+  // One of this node's own ticks has lately come late.
+  bool is_behind() const { return roster_.membership().is_behind(); }
 
   // `since` is when the call began. If the party has already failed that call, this gives the
   // failure instead of waiting. With kNever, only word that the owner has ended fails the call.

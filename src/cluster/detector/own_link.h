@@ -25,6 +25,8 @@ class OwnLink {
   bool may_blame(Time overdue_at);
   // Bystanders have been asked, and none has answered for far longer than a round trip.
   bool is_stalled() const;
+  // Of the latest heartbeat before any present stall.
+  Duration round_trip() const { return round_trip_; }
   // No member has answered anything for so many ticks, and overload does not explain that.
   bool has_heard_no_member_for(Ticks ticks) const;
 
@@ -52,7 +54,7 @@ class OwnLink {
   Time wanted_ = Time::min();      // A caller lacks evidence from this time on.
   Time probed_at_ = kNever;        // When bystanders were asked, if none has answered since.
   Time probe_again_at_ = kNever;
-  Duration round_trip_{};  // Of the latest heartbeat or ping of the catalog.
+  Duration round_trip_{};
   Time member_heard_at_ = Time::min();
   bool has_far_member_ = false;
   std::uint64_t roster_version_ = 0;  // Of that.

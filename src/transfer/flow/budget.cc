@@ -159,6 +159,8 @@ void Window::expire(OwnLink* own_link) {
     const Time overdue_at = unblamed_.front().since_ + (patience() / 2);
     if (own_link != nullptr && !own_link->has_worked_since(overdue_at)) {
       if (!has_room()) own_link->may_blame(overdue_at);
+      // The next latencies will be the stall's and its queue's, and must not pass for distance.
+      if (own_link->is_stalled()) least_latency_ = std::min(least_latency_, own_link->round_trip());
       return;
     }
     is_congested ? late_.push_back(take_front(unblamed_)) : leave(unblamed_.front());

@@ -222,7 +222,9 @@ Duration Receiver::time_to_stall(const Inlet& inlet) const {
   return std::max(kShortestStall, kRoundTripsToStall * round_trip);
 }
 
+// A node that is short of CPU gains nothing by stripes, and their handshakes delay its pongs.
 void Receiver::add_stripes(Inlet& inlet) {
+  if (detector_.is_behind()) return;
   if (!inlet.granted.has_stripes() && striped_.size() >= kMostStripedPeers) return;
   inlet.granted.dial_stripes();
   enlist(striped_, inlet);
