@@ -101,8 +101,24 @@ void ReplicateRequest::start() {
 void ReplicateRequest::tick() {
   const Time began = asked_at_ - std::chrono::milliseconds(request_.age_ms);
   if (context_.tick_at(began) + Detector::kVerdictAfter > context_.ticks) return;
-  if (transfer_.roster().own_link().has_heard_no_member_for(Detector::kPatience))
-    on_party_failed({ErrorCode::kNodeUnreachable, Cause::kCutOff, context_.settings.self});
+  if (const Failure failure = lack_of_members()) on_party_failed(failure);
+}
+
+Failure ReplicateRequest::lack_of_members() const {
+  const Roster& roster = transfer_.roster();
+  if (may_do_with_fewer()) return {};
+  if (roster.own_link().has_heard_no_member_for(Detector::kPatience))
+    return {ErrorCode::kNodeUnreachable, Cause::kCutOff, context_.settings.self};
+  std::size_t left = roster.nodes().size() - (context_.draining ? 1 : 0);
+  Failure failure;
+  for (const Address& node : roster.nodes().last(roster.closed())) {
+    const PeerId member = transfer_.peers().id_of(node);
+    if (!transfer_.detector().is_down(member) || roster.membership().says_it_is_slow(node))
+      continue;
+    --left;
+    failure = transfer_.detector().blame(ErrorCode::kNodeUnreachable, member);
+  }
+  return left < request_.copies ? failure : Failure{};
 }
 
 bool ReplicateRequest::may_do_with_fewer() const {

@@ -74,7 +74,7 @@ class LocateRequest final : public OwnerRequest {
 };
 
 // The owner would ask one member after another for as long as there are any. So the request fails
-// once its put has lasted for a verdict, and no member has answered this node for as long.
+// once its put has lasted for a verdict, and too few members still answer.
 class ReplicateRequest final : public OwnerRequest, public Ticking {
  public:
   ReplicateRequest(Worker& worker, wire::Tag tag, const wire::In<wire::Replicate>& request,
@@ -94,6 +94,7 @@ class ReplicateRequest final : public OwnerRequest, public Ticking {
  private:
   void ask() override;
   bool may_do_with_fewer() const;
+  Failure lack_of_members() const;
   void answer(std::span<const Failure> failures);
 
   std::vector<Pin> sources_;  // Of a put on a draining node, which has no primary yet.

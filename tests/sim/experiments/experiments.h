@@ -33,6 +33,8 @@ bool cut_from_a_holder(const Knobs& knobs);
 bool dead_node(const Knobs& knobs);
 bool members(const Knobs& knobs);
 bool unit_costs(const Knobs& knobs);
+bool stalled_link(const Knobs& knobs);
+bool lost_link(const Knobs& knobs);
 bool silent_wave(const Knobs& knobs);
 bool wave_with_notice(const Knobs& knobs);
 
@@ -49,6 +51,8 @@ inline const std::map<std::string, bool (*)(const Knobs&)> kExperiments{
     {"cut-under-load", cut_under_load},
     {"slow-source", slow_source},
     {"thawed-node", thawed_node},
+    {"stalled-link", stalled_link},
+    {"lost-link", lost_link},
     {"silent-wave", silent_wave},
     {"wave-with-notice", wave_with_notice},
 };
