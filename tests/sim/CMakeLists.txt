@@ -16,6 +16,10 @@ add_test(NAME simulator_replays_exactly COMMAND simulate --seed 1000 --seeds 200
 foreach(seed 422595 735408 802400 886684)
   add_test(NAME simulator_shares_a_link_at_seed_${seed} COMMAND simulate --seed ${seed} --seeds 1)
 endforeach()
+foreach(experiment stalled-link lost-link)
+  add_test(NAME simulator_meets_the_goal_of_${experiment}
+           COMMAND simulate --experiment ${experiment} --nodes 100)
+endforeach()
 foreach(experiment faults-under-load dead-node)
   add_test(NAME simulator_meets_the_goal_of_${experiment} COMMAND simulate --experiment ${experiment})
 endforeach()

@@ -43,7 +43,12 @@ std::optional<Result<Ref>> put_in_two_trips(Session& session, Bytes buffer,
   call.send(wire::Put{0, ref}, still);
   const auto outcomes = call.wait_for<wire::Done>(deadline, std::nullopt);
   if (!outcomes) return fail(outcomes.error());
-  if (outcomes->empty() || outcomes->front().failure) return std::nullopt;
+  if (outcomes->empty()) return std::nullopt;
+  if (const Failure& failure = outcomes->front().failure) {
+    // The node has waited for other nodes, and the other way would wait as long again.
+    if (failure.code != ErrorCode::kNodeUnreachable) return std::nullopt;
+    return fail(saving.describe(failure, ref.id));
+  }
   std::array made{Result<Ref>(ref)};
   if (outcomes->front().value != wire::Put::kHasAllCopies) {
     make_copies(session, made, saving, deadline);

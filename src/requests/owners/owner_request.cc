@@ -153,6 +153,8 @@ void ReplicateRequest::answer(std::span<const Failure> failures) {
   outcomes.reserve(failures.size());
   const Share* share = transfer_.roster().shares().find(route_.owner);
   const bool has_ended = route_.kind == RefKind::kOfJob && (share == nullptr || share->has_ended);
+  const bool is_refused = std::ranges::count(failures, Cause::kDraining, &Failure::cause) > 0;
+  const Failure lack = is_refused ? lack_of_members() : Failure{};
   const Failure ended{ErrorCode::kJobEnded, Cause::kNone, route_.node};
   for (const Failure& failure : failures | std::views::take(objects_.size())) {
     const ObjectId id{route_.owner, objects_[outcomes.size()]};
@@ -160,6 +162,7 @@ void ReplicateRequest::answer(std::span<const Failure> failures) {
     if (!failure)
       sources_.empty() ? void(worker_.open_puts().end(id)) : worker_.open_puts().on_stored(id);
     outcomes.push_back({0, has_ended ? ended : failure});
+    if (failure.cause == Cause::kDraining && lack && !has_ended) outcomes.back().failure = lack;
     // A draining node that has not joined knows of no other to pass the put on to.
     if (failure.cause == Cause::kDraining && !transfer_.roster().membership().has_joined())
       outcomes.back().failure.cause = Cause::kNotJoined;

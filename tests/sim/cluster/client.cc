@@ -127,7 +127,7 @@ std::vector<Object*> Client::write(std::vector<Ref> refs, Outcomes offsets) {
 // `copies` are still to be asked for.
 Client::Pending Client::expect_saved(const std::vector<Object*>& objects, std::uint64_t copies,
                                      const OnSaved& on_saved) {
-  const auto on_outcomes = [=, this](Outcomes outcomes) {
+  const auto on_outcomes = [=, this, began = run_.now()](Outcomes outcomes) {
     std::vector<Object*> saved;
     std::vector<Object*> failed;
     std::vector<NewObject> passed_over;
@@ -148,10 +148,11 @@ Client::Pending Client::expect_saved(const std::vector<Object*>& objects, std::u
     }
     if (copies == 1 || saved.empty()) return;
     const wire::Tag tag = expect(expect_saved(saved, 1, on_saved));
-    wire::append(
-        outbox(),
-        wire::Replicate{route_to_owner(*saved[0]), tag, static_cast<std::uint32_t>(copies)},
-        numbers_of(saved));
+    const auto age_ms = (run_.now() - began) / std::chrono::milliseconds(1);
+    wire::append(outbox(),
+                 wire::Replicate{route_to_owner(*saved[0]), tag, static_cast<std::uint32_t>(copies),
+                                 static_cast<std::uint32_t>(age_ms)},
+                 numbers_of(saved));
   };
   return {on_outcomes, [=, this] { abandon(objects); }};
 }

@@ -14,7 +14,7 @@ class OwnLinkRun {
 
   OwnLinkRun(const Knobs& knobs, NodeId nodes)
       : lab(knobs, {.nodes = nodes,
-                    .cores = nodes,
+                    .cores = knobs.nodes.value_or(nodes),
                     .store_bytes = 256 * kMiB,
                     .racks = 10,
                     .bytes_per_second = 12 * kMiB,
