@@ -150,9 +150,10 @@ void Forwarder::advance(Batch& batch) {
     finish(object);
   }
   lacking -= std::ranges::count(batch.attempts, false, &Attempt::is_hedged);
-  while (lacking > 0 && ask_another(batch)) --lacking;
+  const bool is_cut_off = cluster_.roster.own_link().has_heard_no_member_for(Detector::kPatience);
+  while (lacking > 0 && !is_cut_off && ask_another(batch)) --lacking;
   const bool is_over =
-      batch.attempts.empty() ||
+      is_cut_off || batch.attempts.empty() ||
       std::ranges::none_of(batch.objects, [](const Object& of) { return of.answer != nullptr; });
   for (Attempt& attempt : batch.attempts) {
     Partners::Load& load = attempt.load;
@@ -206,7 +207,6 @@ void Forwarder::settle(Batch& batch, const Attempt& attempt) {
 }
 
 bool Forwarder::ask_another(Batch& batch) {
-  if (cluster_.roster.own_link().has_heard_no_member_for(Detector::kPatience)) return false;
   if (batch.asked.size() - batch.declined >=
       copies_of(batch.objects.front().ref.id.owner) + kMostPassedOver)
     return false;
