@@ -110,6 +110,18 @@ def test_a_jobs_scatter_passes_over_a_draining_node(start_cluster, command):
     assert leaving.stats()["received_bytes"] == primary_bytes(leaving) == 0
 
 
+def test_a_put_on_a_draining_node_names_the_members_that_are_silent(start_cluster):
+    cluster = start_cluster(4, timeout=2)
+    store = cluster.connect(0)
+    job = store.job("j", copies=2)
+    store.drain(force=True)
+    assert store.get(store.put(b"A", job=job)) == b"A"
+    with frozen(cluster.nodes[1]), frozen(cluster.nodes[2]):
+        wait_until(lambda: store.stats()["members_up"] == 1, "both are down")
+        with pytest.raises(plasmid.NodeUnreachable, match="did not answer"):
+            store.put(b"C", job=job)
+
+
 def test_a_name_that_was_never_a_members_is_not_passed_over(start_cluster):
     cluster = start_cluster(3, timeout=2)
     stranger = start_cluster(1)
