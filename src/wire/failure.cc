@@ -33,6 +33,23 @@ std::string_view explain_catalog(Cause cause) {
   }
 }
 
+std::string_view explain_handshake(Cause cause) {
+  switch (cause) {
+    case Cause::kWrongSecret:
+      return "it has a different secret; give every node the same --secret-file";
+    case Cause::kWrongVersion:
+      return "it or its cluster speaks another protocol version; a release of Plasmid works only "
+             "beside the one before it";
+    case Cause::kWrongEncryption:
+      return "it has the other setting of --encrypt, which is the default only beyond loopback; "
+             "give every node --encrypt, or every node --no-encrypt";
+    case Cause::kWrongName:
+      return "the node there goes by another name; use its store.node, or set its --advertise";
+    default:
+      return explain_catalog(cause);
+  }
+}
+
 }  // namespace
 
 std::string_view explain(Cause cause) {
@@ -48,16 +65,6 @@ std::string_view explain(Cause cause) {
       return "it cannot be connected to; check the network, and that a node is running there";
     case Cause::kReset:
       return "the connection to it keeps breaking";
-    case Cause::kWrongSecret:
-      return "it has a different secret; give every node the same --secret-file";
-    case Cause::kWrongVersion:
-      return "it or its cluster speaks another protocol version; a release of Plasmid works only "
-             "beside the one before it";
-    case Cause::kWrongEncryption:
-      return "it has the other setting of --encrypt, which is the default only beyond loopback; "
-             "give every node --encrypt, or every node --no-encrypt";
-    case Cause::kWrongName:
-      return "the node there goes by another name; use its store.node, or set its --advertise";
     case Cause::kNoDescriptors:
       return "this node has run out of file descriptors; raise its limit (ulimit -n)";
     case Cause::kEnded:
@@ -94,7 +101,7 @@ std::string_view explain(Cause cause) {
     case Cause::kUnlisted:
       return "try again, or `plasmid remove` the nodes that will not return";
     default:
-      return explain_catalog(cause);
+      return explain_handshake(cause);
   }
 }
 

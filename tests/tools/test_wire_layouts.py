@@ -39,7 +39,7 @@ def test_what_the_rules_allow_needs_only_a_new_version(layouts, tmp_path):
     later = layouts_after(
         tmp_path,
         (CANCEL, CANCEL + "  static constexpr std::size_t kFirstSize = 8;\n  Tag more = 0;\n"),
-        ("  kForeignObject,\n  kLate,", "  kForeignObject,\n  kLate,\n  kFurther = 200,"),
+        ("\n};\n\n// Why something did not work", "\n  kFurther = 200,\n};\n\n// Why it failed"),
         ("std::uint32_t unused_too = 0;", "std::uint32_t more = 0;"),
     )
     [complaint] = wire_layouts.breaches(layouts, later)
