@@ -190,6 +190,47 @@ bool Machine::on_message(SessionId id, const wire::Message& message) {
     return wire::Kinds<wire::CatalogHello>::dispatch(
         message, [&](const auto& hello) { on_hello(session, hello); });
   }
+  const bool is_request = wire::Kinds<wire::CatalogData, wire::CatalogCancel>::dispatch(
+      message, [](const auto& /*decoded*/) {});
+  if (!is_request || (session.held.empty() && has_room_for(session)))
+    return execute(session, message);
+  if (session.held.empty()) turns_.push_back(id);
+  wire::append(session.held.emplace_back(), message);
+  session.held_bytes += session.held.back().size();
+  return true;
+}
+
+bool Machine::has_room_for(const Session& session) const {
+  if (options_.is_embedded) return true;
+  const auto said = round_.said.find(session.caller.session);
+  return round_bytes_ + unsent_ <= kLargestRound &&
+         session.unsent + (said != round_.said.end() ? said->second.size() : 0) < kShareOfSession;
+}
+
+// Each session has one message in its turn.
+void Machine::execute_held() {
+  for (auto next = turns_.begin(); next != turns_.end();) {
+    const auto turn = next++;
+    const auto found = sessions_.find(*turn);
+    if (found == sessions_.end() || found->second.held.empty()) {
+      turns_.erase(turn);
+      continue;
+    }
+    Session& session = found->second;
+    if (!has_room_for(session)) continue;
+    const Buffer held = std::move(session.held.front());
+    session.held.pop_front();
+    session.held_bytes -= held.size();
+    session.heard_at = now_;
+    Bytes encoded = held;
+    execute(session, wire::take_message(encoded).value());
+    turns_.splice(turns_.end(), turns_, turn);
+    if (next == turns_.end()) next = turn;
+  }
+}
+
+bool Machine::execute(Session& session, const wire::Message& message) {
+  const SessionId id = session.caller.session;
   const wire::Cases cases{[&](const wire::CatalogPing& ping) {
                             session.last_ping = ping.number;
                             outbox(id);
@@ -266,7 +307,6 @@ std::optional<Address> Machine::disputer() const {
 }
 
 void Machine::on_data(Session& session, const wire::In<wire::CatalogData>& data) {
-  if (round_bytes_ > kLargestRound && !options_.is_embedded) return dismiss(session, Cause::kReset);
   if (session.request.size() <= wire::kLargestCatalogRequest) extend(session.request, data.items);
   if (data.has_more != 0) return;
   Call call = session.caller;
@@ -300,6 +340,8 @@ void Machine::adopt_timeout() {
 void Machine::end(Session& session) {
   if (std::exchange(session.stage, Stage::kDismissed) != Stage::kWelcomed) return;
   session.request = {};
+  session.held.clear();
+  session.held_bytes = 0;
   timeouts_.erase(timeouts_.find(session.timeout));
   protocols_.erase(protocols_.find(session.caller.protocols));
   adopt_timeout();
@@ -340,6 +382,7 @@ void Machine::begin_next_cluster() {
 Machine::Round Machine::take_round() {
   if (now_ < opens_at()) return {};
   started_at_ = Time::min();
+  execute_held();
   if (is_loaded_ && disputed_until_ != kNever) {
     committed_ = taken_;
     led_cluster_ = history_.cluster;
@@ -357,13 +400,20 @@ Machine::Round Machine::take_round() {
   }
   is_stamped_ = false;
   round_bytes_ = 0;
-  return std::exchange(round_, {});
+  Round round = std::exchange(round_, {});
+  execute_held();  // Ahead of what has yet to come.
+  return round;
 }
 
 Time Machine::deadline() const {
   if (now_ < opens_at()) return opens_at();
   if (!round_.batch.empty() || is_stamped_ || ends_cluster_ || !round_.said.empty()) return now_;
   if (!is_loaded_) return kNever;
+  const auto may_go_on = [this](SessionId id) {
+    const auto found = sessions_.find(id);
+    return found == sessions_.end() || has_room_for(found->second);
+  };
+  if (std::ranges::any_of(turns_, may_go_on)) return now_;
   if (disputer()) return history_.is_outdated ? kNever : disputed_until_;
   Time earliest = kNever;
   for (const auto& part : parts_) earliest = std::min(earliest, part->deadline());

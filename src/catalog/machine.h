@@ -8,6 +8,7 @@
 #pragma once
 
 #include <array>
+#include <list>
 #include <memory>
 #include <set>
 
@@ -18,8 +19,9 @@ namespace plasmid::catalog {
 
 class Machine final : public Host {
  public:
-  // A session that asks for more while its round is this large is told to connect again.
-  static constexpr std::size_t kLargestRound = 64 << 20;
+  // Requests are held, in order, while the round and what earlier ones have left unsent are this
+  // large. So are a session's, once it has its share of that.
+  static constexpr std::size_t kLargestRound = 16 << 20;
 
   struct Round {
     Batch batch;
@@ -49,6 +51,11 @@ class Machine final : public Host {
   // False for a breach of the protocol: the connection must then be closed.
   [[nodiscard]] bool on_message(SessionId id, const wire::Message& message);
   void on_closed(SessionId id);
+  // What the server has been unable to send: to one session, and to all that are still reading.
+  void set_unsent(SessionId id, std::size_t bytes) { sessions_.at(id).unsent = bytes; }
+  void set_unsent(std::size_t bytes) { unsent_ = bytes; }
+  // So many of its requests are held that its connection should not be read.
+  bool has_enough_of(SessionId id) const { return sessions_.at(id).held_bytes >= kShareOfSession; }
 
   // REQUIRES: the last round has been committed.
   Round take_round();
@@ -80,6 +87,8 @@ class Machine final : public Host {
   KeysPart& keys() override;
 
  private:
+  static constexpr std::size_t kShareOfSession = 1 << 20;
+
   enum class Stage : std::uint8_t { kAwaitsHello, kWelcomed, kDismissed };
 
   struct Session {
@@ -89,6 +98,9 @@ class Machine final : public Host {
     std::uint64_t last_ping = 0;
     Time heard_at{};
     Buffer request{};  // The parts that have come.
+    std::list<Buffer> held{};
+    std::size_t held_bytes = 0;
+    std::size_t unsent = 0;
   };
 
   Time opens_at() const;
@@ -103,6 +115,9 @@ class Machine final : public Host {
   void dispute(std::span<const wire::CatalogPosition> lacking, Time until);
   Cause objection_to(const wire::CatalogHello& hello);
   bool would_be_misfit(const wire::CatalogHello& hello);
+  bool execute(Session& session, const wire::Message& message);
+  bool has_room_for(const Session& session) const;
+  void execute_held();
   void on_data(Session& session, const wire::In<wire::CatalogData>& data);
   void on_request(const Call& call, Bytes request);
   void adopt_timeout();
@@ -133,6 +148,8 @@ class Machine final : public Host {
   std::multiset<wire::Protocols> protocols_;      // Of the same.
   Round round_;
   std::size_t round_bytes_ = 0;
+  std::size_t unsent_ = 0;
+  std::list<SessionId> turns_;  // Those with requests that are held.
   bool is_stamped_ = false;
   Counts counts_;
   std::array<std::unique_ptr<Part>, 4> parts_;  // In the order of their tables.

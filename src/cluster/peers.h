@@ -109,6 +109,8 @@ class Links {
   virtual void send_piece(PeerId peer, wire::Piece piece, std::uint64_t offset) = 0;
   // A piece that is shorter than this is copied as it is sent. Others may be sent by reference.
   virtual std::uint64_t copies_below() const { return 0; }
+  // The bytes of messages that the link's socket has not taken.
+  virtual std::size_t backlog_of(PeerId /*link*/) { return 0; }
   // Whether the peer's kernel has acknowledged all that the link's socket has taken.
   virtual bool has_delivered_all(PeerId /*link*/) { return true; }
   // Forgets the link and all that waits on it, without reporting a reset.

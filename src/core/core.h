@@ -89,6 +89,7 @@ class BuiltInLinks final : public WorkerLinks {
     const Inbox* inbox = find_in(inboxes, worker);
     return inbox != nullptr ? (*inbox)() : others_.outbox(worker);
   }
+  std::size_t unread_by(OwnerId worker) const override { return others_.unread_by(worker); }
   void recycle(Reservation room) override { others_.recycle(std::move(room)); }
   void renew(Renewal& renewal) override { others_.renew(renewal); }
 

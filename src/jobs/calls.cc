@@ -13,7 +13,9 @@ Call::Call(Worker& worker, wire::Tag tag)
     : Request(worker, tag),
       jobs_(*worker.tools().jobs),
       cluster_(jobs_.cluster()),
-      number_(cluster_.next_tag()) {
+      number_(cluster_.next_tag()),
+      turn_(worker.tools().lines, worker.id(), [this] { on_turn(); }),
+      catalogs_turn_(worker.tools().lines, worker.id(), [this] { put_question(); }) {
   jobs_.calls().emplace(number_, this);
 }
 
@@ -21,7 +23,27 @@ Call::~Call() { jobs_.calls().erase(number_); }
 
 void Call::on_answered() {
   jobs_.calls().erase(number_);
+  stop_asking_catalog();
+  turn_.leave();
+}
+
+void Call::stop_asking_catalog() {
   asked_ = {};
+  question_ = {};
+  questioned_at_ = kNever;
+  catalogs_turn_.leave();
+}
+
+void Call::put_question() {
+  if (!catalogs_turn_.take(QuestionLines::kCatalog)) return;
+  if (questioned_at_ == context_.now) questioned_at_ = kNever;  // The Uplink times it.
+  const auto on_reply = [this](const catalog::Reply& reply) {
+    if (!reply.failure.is_of_catalog()) catalogs_turn_.on_answered();
+    stop_asking_catalog();
+    std::exchange(on_long_reply_, {})(reply);
+  };
+  asked_ = cluster_.catalog.ask_encoded(std::exchange(question_, {}), catalog::Patience::kTimeout,
+                                        on_reply);
 }
 
 Request::Pending Call::pending() const {
@@ -43,6 +65,8 @@ void Call::excuse(PeerId node) {
 
 void Call::tick() {
   ++age_;
+  if (questioned_at_ != kNever && cluster_.catalog.gives_up_at(questioned_at_) <= context_.now)
+    return fail(not_sent(cluster_.catalog.failure()));
   std::erase_if(awaited_, [this](const auto& entry) { return cluster_.is_absent(entry.first); });
   // The other end may have given up on its answer in a cut, and only a new message shows that.
   const Time overdue = context_.now - context_.length_of(kConnectWithin);
@@ -216,14 +240,24 @@ void LocateCall::ask(PeerId node) {
 
 void LocateCall::on_tick() {
   const Share& share = cluster_.shares.learn(share_);
+  if (!has_heard_steward_ && turn_.has_excuse_since(context_.now - context_.length_of(1))) age_ = 0;
   const auto is_freed = [&](std::uint64_t number) { return share.is_freed(number); };
   if (std::ranges::all_of(numbers_, is_freed) || age_ >= kGiveUpAfter)
     return answer(numbers_.size(), {}, false);
-  ask(cluster_.shares.steward_of(share.id));
+  ask_steward();
   if (age_ >= kAskAfter && age_ % kBriefly == 0) ask_members();
 }
 
+void LocateCall::ask_steward() {
+  if (numbers_.size() > QuestionLines::kMostInShortLocate && !turn_.take(share_.owner)) return;
+  ask(cluster_.shares.steward_of(cluster_.shares.learn(share_).id));
+}
+
+// All the calls that wait for a silent steward come to this together.
 void LocateCall::ask_members() {
+  const std::uint64_t bytes =
+      cluster_.roster.everyone().size() * numbers_.size() * sizeof(ObjectId);
+  if (turn_.is_waiting() && !cluster_.tools.heap.take(bytes, HeapBudget::Use::kOptional)) return;
   has_asked_members_ = true;
   std::vector<ObjectId> objects;
   objects.reserve(numbers_.size());
@@ -235,7 +269,11 @@ void LocateCall::ask_members() {
 }
 
 void LocateCall::on_answer(PeerId from, const wire::In<wire::Located>& located) {
-  if (located.route.owner != OwnerId{}) return answer(located.answered, located.items, true);
+  if (located.route.owner != OwnerId{}) {
+    has_heard_steward_ = true;
+    if (numbers_.size() > QuestionLines::kMostInShortLocate) turn_.on_answered();
+    return answer(located.answered, located.items, true);
+  }
   std::vector<std::uint16_t>& indexes = claims_[cluster_.peers.address(from)];
   indexes.resize(located.items.size());
   std::ranges::transform(located.items, indexes.begin(), &wire::Whereabouts::index);

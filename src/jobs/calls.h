@@ -37,6 +37,19 @@ class Call : public Request {
   virtual void review() = 0;
   virtual void on_tick() {}
 
+  // For a question whose answer may be long, and so waits for its turn. It fails as if it had been
+  // put at once.
+  template <class M>
+  void ask_catalog_in_turn(const M& question, catalog::Client::OnReply on_reply) {
+    wire::append(question_, question);
+    on_long_reply_ = std::move(on_reply);
+    questioned_at_ = context_.now;
+    put_question();
+  }
+  bool is_asking_catalog() const { return asked_ || !question_.empty(); }
+  void stop_asking_catalog();
+  virtual void on_turn() {}
+
   // It is not waited for any longer.
   void excuse(PeerId node);
   void canvass(std::span<const PeerId> nodes);
@@ -53,6 +66,42 @@ class Call : public Request {
   std::map<PeerId, Time> awaited_;
   Ticks age_ = 0;
   catalog::Pending asked_;
+  QuestionLines::Ticket turn_;  // With a steward.
+  QuestionLines::Ticket catalogs_turn_;
+
+ private:
+  void put_question();
+
+  Buffer question_;  // Until it has had its turn.
+  catalog::Client::OnReply on_long_reply_;
+  Time questioned_at_ = kNever;
+};
+
+// Passes a question on to the catalog, and its long answer back. That has the kind `Answer`.
+template <class Answer>
+class RelayCall final : public Call {
+ public:
+  template <class M>
+  RelayCall(Worker& worker, wire::Tag tag, const M& question) : Call(worker, tag) {
+    wire::append(encoded_, question);
+  }
+
+  void start() override {
+    Bytes encoded = encoded_;
+    ask_catalog_in_turn(wire::take_message(encoded).value(), [this](const catalog::Reply& reply) {
+      auto answer = reply.as<Answer>();
+      if (!answer) return fail(reply.error);
+      answer->tag = tag_;
+      wire::append(outbox(), *answer);
+      mark_answered();
+    });
+  }
+  Pending pending() const override { return {}; }
+
+ private:
+  void review() override {}
+
+  Buffer encoded_;
 };
 
 class MakeCall final : public Call {
@@ -149,6 +198,8 @@ class LocateCall final : public Call {
   void ask(PeerId node) override;
   void review() override {}
   void on_tick() override;
+  void on_turn() override { ask_steward(); }
+  void ask_steward();
   void ask_members();
   std::optional<Address> find_unheard() const;
   // Adds what this node and the holders know of the objects that `found` leaves out.
@@ -163,6 +214,7 @@ class LocateCall final : public Call {
   std::vector<std::uint64_t> numbers_;
   const bool had_gap_;
   bool has_asked_members_ = false;
+  bool has_heard_steward_ = false;
   Map<Address, std::vector<std::uint16_t>> claims_;  // Indexes in `numbers_`, of all who answered.
 };
 

@@ -11,6 +11,10 @@ namespace plasmid::jobs {
 Jobs::Jobs(Core& core, WorkerTools& tools)
     : core_(core),
       cluster_(tools, core.catalog()),
+      answers_(cluster_,
+               [&core](PeerId from, const wire::Message& question) {
+                 std::ignore = core.on_peer_message(from, question);
+               }),
       ticks_(tools.context.settings.timeout),
       rounds_(round_length(tools.context.settings), kTicksPerTimeout) {
   tools.founder = &publisher_;
@@ -108,6 +112,7 @@ std::optional<bool> Jobs::on_peer_message(PeerId link, const wire::Message& mess
   shares.set_unreachable(from, false);
   provisionals_.on_heard(from);
   if (message.kind == wire::Grant::kKind) return std::nullopt;
+  if (answers_.holds_back(link, message)) return true;
   if (const auto offer = message.as<wire::Offer>()) shares.learn(offer->ref);
   if (const auto drop = message.as<wire::Drop>())
     witness_log_.remove(drop->route.owner, drop->items);
@@ -241,6 +246,7 @@ void Jobs::on_holdings(PeerId from, const wire::In<wire::Holdings>& report) {
 // A node that is not running has no copy to drop, and knows of no job.
 void Jobs::on_reset(PeerId node, Cause cause) {
   cluster_.on_reset(node);
+  answers_.on_reset(node);
   cluster_.shares.on_reset();
   forwarder_.on_reset(node);
   // Those offers will be repeated, and a home forwards nothing without what went ahead of them.
@@ -316,6 +322,7 @@ void Jobs::take_changes() {
 void Jobs::on_time() {
   const Time now = cluster_.context.now;
   follow_view();
+  answers_.begin_round();
   notice_pause();
   agenda_.wake_the_due(now);
   if (ticks_.take_tick(now)) tick();
@@ -368,6 +375,7 @@ void Jobs::flush() {
   }
   while (const auto ended = cluster_.shares.take_ended(cluster_.store)) forget(*ended);
   take_changes();
+  cluster_.tools.lines.flush();
   forwarder_.flush();
   if (frees_.has_sweeps() && !std::exchange(has_swept_, true)) frees_.sweep_some();
   check_after_absence();
@@ -398,7 +406,8 @@ void Jobs::flush() {
 
 bool Jobs::is_flushed() const {
   return !cluster_.shares.has_changed() && resigning_.empty() && !agenda_.has_ready() &&
-         ledger_.is_flushed() && frees_.is_flushed() && forwarder_.is_flushed();
+         ledger_.is_flushed() && frees_.is_flushed() && forwarder_.is_flushed() &&
+         cluster_.tools.lines.is_flushed();
 }
 
 Time Jobs::deadline() const {
@@ -407,7 +416,8 @@ Time Jobs::deadline() const {
   if (has_steps || view_version_ != cluster_.shares.version()) return cluster_.context.now;
   return std::min({ticks_.deadline(), rounds_.deadline(), beats_.deadline(), reports_.deadline(),
                    agenda_.deadline(), publisher_.deadline(), closer_.deadline(),
-                   forwarder_.deadline(), ending_.empty() ? kNever : ending_.front().first});
+                   forwarder_.deadline(), answers_.deadline(), cluster_.tools.lines.deadline(),
+                   ending_.empty() ? kNever : ending_.front().first});
 }
 
 // An offer may wait for room for a --full-timeout, and its share must be known when it gets it.

@@ -7,6 +7,7 @@
 #include <optional>
 #include <span>
 
+#include "jobs/answer_queue.h"
 #include "jobs/calls.h"
 #include "jobs/closer.h"
 #include "jobs/forwarder.h"
@@ -115,6 +116,7 @@ class Jobs {
 
   Core& core_;
   Cluster cluster_;
+  AnswerQueue answers_;
   Ledger ledger_{cluster_};
   Frees frees_{cluster_, std::bind_front(&Jobs::on_news, this)};
   MissedFrees missed_frees_{cluster_, frees_};

@@ -7,7 +7,15 @@ namespace plasmid {
 
 bool Worker::on_key_request(const wire::Message& message) {
   const wire::Cases cases{
-      [&](const wire::In<wire::AskKeys>& ask) { return start<jobs::AskKeysCall>(ask.tag, ask); },
+      [&](const wire::In<wire::AskKeys>& ask) {
+        constexpr std::size_t kLongestShortFind = 256;
+        const bool is_long =
+            ask.what == wire::AskKeys::What::kList ||
+            (ask.what == wire::AskKeys::What::kFind && ask.items.size() > kLongestShortFind);
+        if (!is_long) return start<jobs::AskKeysCall>(ask.tag, ask);
+        tools_.jobs->ledger().on_use(ask.job, id_);
+        return start<jobs::RelayCall<wire::KeyPage>>(ask.tag, ask);
+      },
       [&](const wire::In<wire::WriteKeys>& write) {
         const auto records = wire::key_records_in(write.items);
         return records && start<jobs::WriteKeysCall>(write.tag, write, *records);

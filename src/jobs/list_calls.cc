@@ -10,6 +10,7 @@ namespace {
 
 constexpr std::size_t kMostRefsInReply = 32'768;
 constexpr std::size_t kMostLostInReply = 8192;
+constexpr std::uint64_t kMostCollected = 16 * kMiB;  // By all of a node's lists.
 
 // It stands for an object of which only the number is known, or for a doubt.
 Ref handle_for(const wire::Route& share, std::uint64_t number) {
@@ -24,7 +25,7 @@ void ListJobsCall::start() {
 }
 
 void ListJobsCall::review() {
-  if (asked_) return;
+  if (is_asking_catalog()) return;
   if (!jobs_.publisher().has_published(ticket_) && age_ < kBriefly)
     return jobs_.publisher().wait(waiter_);
   waiter_.unlink();
@@ -32,13 +33,14 @@ void ListJobsCall::review() {
     const auto list = reply.as<wire::JobList>();
     list ? Call::reply<wire::JobList>(list->items) : fail(reply.error);
   };
-  asked_ = cluster_.catalog.ask(wire::AskJobTotals{}, catalog::Patience::kTimeout, on_reply);
+  ask_catalog_in_turn(wire::AskJobTotals{}, on_reply);
 }
 
 void ListRefsCall::start() {
   next_ = list_.from;
   slices_.clear();
   refs_.clear();
+  turn_.leave();
   lost_.clear();
   missing_.clear();
   heard_.clear();
@@ -48,9 +50,9 @@ void ListRefsCall::start() {
 }
 
 void ListRefsCall::read_catalog() {
-  if (asked_) return;
-  asked_ = cluster_.catalog.ask(wire::ReadShares{list_.job, next_}, catalog::Patience::kTimeout,
-                                [this](const catalog::Reply& reply) { on_slices(reply); });
+  if (is_asking_catalog()) return;
+  ask_catalog_in_turn(wire::ReadShares{list_.job, next_},
+                      [this](const catalog::Reply& reply) { on_slices(reply); });
 }
 
 // Any reading since the call began will do, so a closed share's is kept, and its verdict with it.
@@ -74,8 +76,20 @@ void ListRefsCall::on_slices(const catalog::Reply& reply) {
   if (!is_as_before) ++attempt_;
   slices_ = std::move(slices);
   after_slices_ = end->next;
-  has_slices_ = true;
+  if (!std::exchange(has_slices_, true)) share_began_ = beats_;
   if (!is_as_before) ask_for_page();
+}
+
+// A part of more than a page only saves time. Its refs are in a vector that may double, and then in
+// the worker's outbox.
+bool ListRefsCall::is_part_full() {
+  if (refs_.size() >= kMostRefsInReply || lost_.size() >= kMostLostInReply) return true;
+  if (refs_.size() < wire::kMostRefsInPage) return false;
+  const std::uint64_t bytes = 3 * (refs_.size() + wire::kMostRefsInPage) * sizeof(Ref);
+  std::uint64_t& of_all = cluster_.tools.lines.collected;
+  collected_.emplace(of_all, bytes);
+  return of_all > std::min(kMostCollected, cluster_.tools.heap.limit() / 8) ||
+         !cluster_.tools.heap.has_room_for(HeapBudget::Use::kSaving);
 }
 
 // Once its time is up, a list takes what it can get, to give it with the error.
@@ -83,17 +97,20 @@ void ListRefsCall::ask_for_page() {
   for (; !slices_.empty(); slices_.pop_front()) {
     const wire::Route& route = slices_.front().head.share;
     if (next_.owner != route.owner) next_ = {route.owner, 0};
-    if (refs_.size() >= kMostRefsInReply || lost_.size() >= kMostLostInReply) break;
+    if (is_part_full()) break;
     const PeerId steward = cluster_.shares.steward_of(cluster_.shares.learn(route).id);
     const Address& address = cluster_.peers.address(steward);
     const Ticks last_tick = list_.has_gap != 0 ? kBriefly : impatient_at_ + 1;
     if (!is_impatient() ||
         (beats_ < std::max(last_tick, moving_until_) && !cluster_.is_suspect(steward))) {
       const std::uint64_t attempt = needs_verdict_ && !is_impatient() ? attempt_ : 0;
-      return cluster_.peers.send(steward, wire::AskRefs{route, number_, next_.number, attempt});
+      if (turn_.take(route.owner))
+        cluster_.peers.send(steward, wire::AskRefs{route, number_, next_.number, attempt});
+      return;
     }
     missing_.push_back(address);
   }
+  turn_.leave();
   if (slices_.empty()) next_ = after_slices_;
   confirm_losses();
 }
@@ -107,14 +124,17 @@ Ticks ListRefsCall::patience() const {
 
 void ListRefsCall::on_beat() {
   ++beats_;
+  const bool is_in_line = (has_slices_ ? turn_ : catalogs_turn_)
+                              .has_excuse_since(std::exchange(beat_at_, context_.now));
+  if (is_in_line && !has_page_) renew_patience();
   // A new question gives a catalog that has left the last one unanswered no new timeout.
   const Time away =
       std::max(cluster_.catalog.away_since(), list_.has_gap != 0 ? Time() : asked_at_);
-  if (asked_ && away != kNever && cluster_.catalog.gives_up_at(away) <= context_.now)
+  if (is_asking_catalog() && away != kNever && cluster_.catalog.gives_up_at(away) <= context_.now)
     return fail(not_sent(cluster_.catalog.failure()));
   if (must_start_again_) return start();
   if (!has_slices_ || is_confirming_) return;
-  if (!std::exchange(has_moved_, false) && !is_impatient()) read_catalog();
+  if (!std::exchange(has_moved_, false) && !is_impatient() && !is_in_line) read_catalog();
   ask_for_page();
 }
 
@@ -145,6 +165,8 @@ std::uint64_t ListRefsCall::find_losses(const wire::In<wire::RefPage>& page,
 void ListRefsCall::on_answer(PeerId from, const wire::In<wire::RefPage>& page) {
   if (slices_.empty() || is_confirming_ || page.from != next_ || page.lost > page.items.size())
     return;
+  turn_.on_answered();
+  has_page_ = true;
   const Slice& slice = slices_.front();
   std::vector<Ref> lost;
   const std::uint64_t end = find_losses(page, lost);
@@ -168,18 +190,34 @@ void ListRefsCall::on_answer(PeerId from, const wire::In<wire::RefPage>& page) {
 }
 
 void ListRefsCall::go_on_from(std::uint64_t number) {
-  asked_ = {};
+  stop_asking_catalog();
   has_moved_ = true;
+  has_page_ = false;
   next_.number = number;
   if (number == slices_.front().end) {
     slices_.pop_front();
     needs_verdict_ = false;
-  } else if (is_impatient()) {
+    allow_for_round_trip();
+  } else {
+    renew_patience();
+  }
+  ask_for_page();
+}
+
+// The round trips to many stewards are no silence. The first few still come out of the timeout, as
+// do all long waits, so that an error is not late.
+void ListRefsCall::allow_for_round_trip() {
+  const Ticks took = std::min(beats_ - std::exchange(share_began_, beats_), kBriefly);
+  in_round_trips_ += took;
+  if (in_round_trips_ > kAskAfter && !is_impatient()) impatient_at_ += took;
+}
+
+void ListRefsCall::renew_patience() {
+  if (is_impatient()) {
     moving_until_ = beats_ + kAskAfter;
   } else {
     impatient_at_ = beats_ + patience();
   }
-  ask_for_page();
 }
 
 // The objects may have been freed since the catalog was read. And a node that is cut off from the
@@ -187,6 +225,7 @@ void ListRefsCall::go_on_from(std::uint64_t number) {
 void ListRefsCall::confirm_losses() {
   if (lost_.empty()) return finish_part();
   is_confirming_ = true;
+  stop_asking_catalog();
   std::map<std::uint64_t, Address> down;
   for (const auto& [address, member] : cluster_.roster.view().members()) {
     if (member.state() == membership::State::kDown)

@@ -44,6 +44,10 @@ class ListRefsCall final : public Call {
 
   void review() override {}
   void on_beat() override;
+  void on_turn() override { ask_for_page(); }
+  void renew_patience();
+  void allow_for_round_trip();
+  bool is_part_full();
   Ticks patience() const;
   void read_catalog();
   void on_slices(const catalog::Reply& reply);
@@ -62,13 +66,18 @@ class ListRefsCall final : public Call {
   bool has_slices_ = false;
   bool is_confirming_ = false;
   bool has_moved_ = false;      // In this beat.
+  bool has_page_ = false;       // An answer for the next page, which it could not use.
   bool needs_verdict_ = false;  // For the next page.
   std::uint64_t attempt_ =
       0;  // It rises when the catalog may have more than an earlier verdict saw.
   Ticks beats_ = 0;
+  Ticks share_began_ = 0;
+  Ticks in_round_trips_ = 0;
+  Time beat_at_ = context_.now;
   Ticks impatient_at_ = patience();
   Ticks moving_until_ = 0;  // A long share is worth its next page even then.
   std::vector<Ref> refs_;
+  std::optional<wire::BacklogShare> collected_;
   std::vector<Ref> lost_;
   std::vector<Address> missing_;
   std::uint64_t judged_lives_ = 0;  // Roster::present_lives() at the first verdict.

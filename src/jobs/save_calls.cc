@@ -5,24 +5,6 @@
 namespace plasmid {
 namespace {
 
-class FamilyCall final : public Request {
- public:
-  FamilyCall(Worker& worker, wire::Tag tag, JobId job) : Request(worker, tag), job_(job) {}
-
-  void start() override {
-    const auto on_reply = [this](const catalog::Reply& answer) {
-      const auto list = answer.as<wire::JobList>();
-      list ? reply<wire::JobList>(list->items) : reject(answer.error);
-    };
-    asked_ = worker_.tools().jobs->cluster().catalog.ask(wire::ListFamily{0, job_},
-                                                         catalog::Patience::kTimeout, on_reply);
-  }
-
- private:
-  JobId job_;
-  catalog::Pending asked_;
-};
-
 class DetachCall final : public Request {
  public:
   DetachCall(Worker& worker, wire::Tag tag, const wire::In<wire::DetachJob>& detach)
@@ -47,7 +29,9 @@ class DetachCall final : public Request {
 
 bool Worker::on_save_request(const wire::Message& message) {
   const wire::Cases cases{
-      [&](const wire::ListFamily& list) { return start<FamilyCall>(list.tag, list.job); },
+      [&](const wire::ListFamily& list) {
+        return start<jobs::RelayCall<wire::JobList>>(list.tag, wire::ListFamily{0, list.job});
+      },
       [&](const wire::In<wire::DetachJob>& ask) { return start<DetachCall>(ask.tag, ask); },
   };
   return wire::SaveCallKinds::dispatch(message, cases);

@@ -38,6 +38,11 @@ WorkerServer::WorkerServer(Options options, os::Poller& poller, CoreLock& lock, 
             return host_.prepare_for_worker();
           }) {}
 
+std::size_t WorkerServer::unread_by(OwnerId worker) const {
+  const Connection* connection = find_stable(connections_, worker);
+  return connection != nullptr ? connection->unsent() : 0;
+}
+
 Buffer& WorkerServer::outbox(OwnerId worker) {
   Connection& connection = *connections_.at(worker);
   enlist(to_flush_, connection);

@@ -51,6 +51,7 @@ class WorkerServer final : public WorkerLinks {
                const os::StoreFile& store, Core& core, status::Service& status, Host& host);
 
   Buffer& outbox(OwnerId worker) override;
+  std::size_t unread_by(OwnerId worker) const override;
   void recycle(Reservation room) override { recycler_.add(std::move(room)); }
   void renew(Renewal& renewal) override { recycler_.add(renewal); }
 

@@ -21,7 +21,7 @@
 namespace plasmid {
 namespace {
 
-constexpr std::uint64_t kFreesAlwaysTaken = 16 * kKiB;  // Of one worker's backlog.
+constexpr std::uint64_t kAlwaysTaken = 16 * kKiB;  // Of one worker's backlog.
 
 }  // namespace
 
@@ -313,6 +313,13 @@ bool Worker::on_get_range(const wire::In<wire::GetRange>& get) {
 
 bool Worker::on_locate(const wire::In<wire::Locate>& locate) {
   if (locate.items.size() > wire::kMostItems) return false;
+  // As with frees, the worker sends it again when one of its others has been answered.
+  if (protocol_ >= wire::kChecksSince && backlogs_[wire::Locate::kKind] >= kAlwaysTaken &&
+      !tools_.heap.take(wire::backlog_of(locate.items.size_bytes()),
+                        HeapBudget::Use::kKeepingCache)) {
+    wire::append(outbox(), wire::Done{locate.tag});
+    return true;
+  }
   return locate.route.kind == RefKind::kOfJob ? start<jobs::LocateCall>(locate.tag, locate)
                                               : start<LocateRequest>(locate.tag, locate);
 }
@@ -332,7 +339,7 @@ bool Worker::on_adopt(const wire::Adopt& adopt) {
 // been answered, so each worker may always have some.
 bool Worker::on_free(const wire::In<wire::Free>& free) {
   if (free.items.size() > wire::kMostItems) return false;
-  if (backlogs_[wire::Free::kKind] < kFreesAlwaysTaken ||
+  if (backlogs_[wire::Free::kKind] < kAlwaysTaken ||
       tools_.heap.take(wire::backlog_of(free.items.size_bytes()), HeapBudget::Use::kCalls)) {
     open_puts_.abandon(free.route.owner, free.items);
     if (free.route.kind == RefKind::kOfJob) return start<jobs::FreeCall>(free.tag, free);

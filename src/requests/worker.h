@@ -20,6 +20,7 @@
 #include "requests/owners/owner_request.h"
 #include "requests/put/call_booking.h"
 #include "requests/put/open_puts.h"
+#include "requests/question_lines.h"
 #include "requests/request.h"
 #include "store/store.h"
 #include "transfer/pull/hot_homes.h"
@@ -47,6 +48,8 @@ class WorkerLinks {
  public:
   // Where to append messages.
   virtual Buffer& outbox(OwnerId worker) = 0;
+  // The bytes of those that the worker's socket has not taken.
+  virtual std::size_t unread_by(OwnerId /*worker*/) const { return 0; }
   // Takes room that a worker's program had mapped for writing, and did not seal. It may be kept
   // until no write can land there any more.
   virtual void recycle(Reservation /*room*/) {}
@@ -83,6 +86,7 @@ struct WorkerTools {
   List<StreamRequest> streams;
   CallBookings call_bookings{context, store, transfer};
   Pace pace{context.settings};
+  QuestionLines lines{context, heap, std::bind_front(&WorkerLinks::unread_by, &links)};
   Checks checks{context, store};
   HotHomes hot_homes{};
   WaitMeters meters{context, transfer.roster().shares()};

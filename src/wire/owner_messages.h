@@ -64,7 +64,8 @@ struct Dropped {
   std::uint64_t batch;
 };
 
-// A worker's question. Items: objects. Answered by Located.
+// A worker's question. Items: objects. Answered by Located. A worker's node that lacks the heap may
+// answer an empty Done, since kChecksSince, and the worker then asks again.
 struct Locate {
   static constexpr std::uint32_t kKind = 36;
   using Item = std::uint64_t;

@@ -161,6 +161,7 @@ class CoreFixture : public testing::Test, private Links, private WorkerLinks {
   std::map<PeerId, Buffer> to_peers_;
   Set<PeerId> accepted_;  // The links that their far ends have dialed.
   bool was_dialed_ = true;
+  bool has_backlogs_ = false;  // What the test has not taken counts as unsent.
   std::map<PeerId, std::vector<wire::Piece>> pieces_;
   std::map<OwnerId, Buffer> to_workers_;
   FakeHeap gauge_;
@@ -188,6 +189,7 @@ class CoreFixture : public testing::Test, private Links, private WorkerLinks {
     to_peers_[to].clear();
     accepted_.erase(to);
   }
+  std::size_t backlog_of(PeerId to) override { return has_backlogs_ ? to_peers_[to].size() : 0; }
   bool was_accepted(PeerId link) const override { return accepted_.contains(link); }
   bool was_dialed() const override { return was_dialed_; }
   void send_piece(PeerId to, wire::Piece piece, std::uint64_t /*offset*/) override {

@@ -29,16 +29,32 @@ class Callers::Caller final : public FrameStream, private os::Poller::Handler {
       if (!got.more) break;
       total += got.count;
     }
+    if (callers_.machine_.has_enough_of(id_)) watch();
     return true;
+  }
+
+  // Gives what it has left unsent, unless the node has stopped reading.
+  std::size_t watch() {
+    const Machine& machine = callers_.machine_;
+    const bool is_blocked = blocked_since_ != kNever;
+    const bool reads = !machine.has_enough_of(id_);
+    const std::size_t unsent = is_blocked ? writer().backlog() : 0;
+    callers_.machine_.set_unsent(id_, unsent);
+    socket_.watch(reads, is_blocked);
+    if (!reads || is_blocked) callers_.held_up_.insert(id_);
+    return blocked_since_ >= machine.now() - tick_length(machine.options().timeout) ? unsent : 0;
   }
 
   // A node that does not read is dropped. It asks again for what it needs when it connects again.
   bool send(Bytes messages) {
     const Machine& machine = callers_.machine_;
     if (blocked_since_ < machine.now() - machine.options().timeout) return false;
-    if (writer().backlog() > Machine::kLargestRound) return false;
+    constexpr std::size_t kMostUnsent = 64 * kMiB;
+    if (writer().backlog() > kMostUnsent) return false;  // Of notices, which cannot wait.
     extend(writer().messages(), messages);
-    return blocked_since_ != kNever || write();
+    if (blocked_since_ == kNever) return write();
+    watch();
+    return true;
   }
 
   bool write() {
@@ -50,7 +66,7 @@ class Callers::Caller final : public FrameStream, private os::Poller::Handler {
       if (count <= 0) break;
       writer().mark_sent(count);
     }
-    socket_.watch(true, blocked_since_ != kNever);
+    watch();
     return true;
   }
 
@@ -107,12 +123,22 @@ void Callers::deliver(const std::map<SessionId, Buffer>& said) {
     Caller* caller = find_stable(callers_, id);
     if (caller != nullptr && !caller->send(messages)) close(id);
   }
+  review_the_held_up();
+}
+
+void Callers::review_the_held_up() {
+  std::size_t unsent = 0;
+  for (const SessionId id : std::exchange(held_up_, {})) {
+    if (Caller* caller = find_stable(callers_, id)) unsent += caller->watch();
+  }
+  machine_.set_unsent(unsent);
 }
 
 void Callers::on_time(Time now) {
   listener_.on_time(now);
   if (ticker_.take_tick(now)) greeter_.tick([] { return false; });
-  ticker_.run_if(!greeter_.idle(), now);
+  review_the_held_up();
+  ticker_.run_if(!greeter_.idle() || !held_up_.empty(), now);
 }
 
 void Callers::set_keys(std::vector<wire::Key> keys) {

@@ -26,6 +26,7 @@ class Callers final : private Greeter::Host {
   void on_greeted(Greeter::Greeted greeted) override;
   void on_dial_failed(const Greeter::Endpoint& /*peer*/, Cause /*cause*/) override {}
   void close(SessionId id);
+  void review_the_held_up();
   bool find_descriptor();
 
   Machine& machine_;
@@ -34,6 +35,7 @@ class Callers final : private Greeter::Host {
   Listener listener_;
   Ticker ticker_;
   StableMap<SessionId, Caller> callers_;
+  Set<SessionId> held_up_;  // They are not being read, or cannot be written to.
 };
 
 }  // namespace plasmid::catalog

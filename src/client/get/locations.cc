@@ -2,6 +2,7 @@
 #include <deque>
 
 #include "client/client_state.h"
+#include "os/fibers.h"
 
 namespace plasmid {
 namespace {
@@ -20,6 +21,7 @@ class Locator {
 
  private:
   static constexpr std::size_t kInBatch = 1024;
+  static constexpr Duration kPauseForHeap = std::chrono::milliseconds(1);
   static constexpr std::size_t kOpenBatches = 8;  // For each owner.
 
   using Places = std::span<const std::uint32_t>;  // In `refs_`.
@@ -37,6 +39,7 @@ class Locator {
 
   static Places take_unasked(Owner& owner, std::size_t most);
   void ask(Owner& owner, Places places);
+  void ask_again(std::size_t count);
   void give_up(Places places, const Failure& failure);
   void on_holders(const Batch& batch, const wire::In<wire::Holders>& holders);
 
@@ -45,6 +48,7 @@ class Locator {
   std::vector<HolderList> results_;
   Map<OwnerId, Owner> owners_;  // It does not change once a batch is open.
   std::deque<Batch> open_;
+  std::deque<std::pair<Owner*, Places>> put_off_;  // By the node, for want of heap.
   bool has_gap_ = false;
 };
 
@@ -71,6 +75,11 @@ void Locator::ask(Owner& owner, Places places) {
   Call& call = open_.emplace_back(*session_, owner, places).call;
   call.throttle();
   call.send(wire::Locate{wire::route_of(refs_[places.front()]), 0, has_gap_}, numbers);
+}
+
+void Locator::ask_again(std::size_t count) {
+  for (; count > 0 && !put_off_.empty(); --count, put_off_.pop_front())
+    ask(*put_off_.front().first, put_off_.front().second);
 }
 
 void Locator::give_up(Places places, const Failure& failure) {
@@ -106,8 +115,22 @@ Result<> Locator::wait(Deadline& deadline) {
     if (!reply) return fail(reply.error());
     if (const auto holders = reply->as<wire::Holders>()) {
       on_holders(batch, *holders);
+      ask_again(2);
       continue;
     }
+    if (const auto done = reply->as<wire::Done>(); done && done->items.empty()) {
+      put_off_.emplace_back(&batch.owner, batch.places);
+      if (open_.size() > 1) continue;
+      deadline.before_sleeping();  // Other calls of this worker have what the node allows it.
+      os::sleep_until(os::now() + kPauseForHeap);
+      ask_again(1);
+      if (const auto ended = deadline.check()) {
+        open_.pop_front();
+        return fail(gave_up(*ended, session_->node()));
+      }
+      continue;
+    }
+    ask_again(2);
     const auto done = batch.call.wait_for<wire::Done>(deadline, 1);
     if (!done) return fail(done.error());
     // A further batch for this owner would start a new timeout.
@@ -118,12 +141,12 @@ Result<> Locator::wait(Deadline& deadline) {
 }
 
 std::vector<HolderList> Locator::take(const Result<>& waited) {
-  for (; !waited && !open_.empty(); open_.pop_front()) {
-    const Batch& batch = open_.front();
-    for (const Places places : {batch.places, take_unasked(batch.owner, refs_.size())}) {
-      for (const std::uint32_t place : places) {
+  for (; !waited && !open_.empty(); open_.pop_front())
+    put_off_.emplace_back(&open_.front().owner, open_.front().places);
+  for (const auto& [owner, asked] : std::exchange(put_off_, {})) {
+    for (const Places places : {asked, take_unasked(*owner, refs_.size())}) {
+      for (const std::uint32_t place : places)
         results_[place] = fail_for(refs_[place], waited.error());
-      }
     }
   }
   return std::move(results_);

@@ -90,6 +90,11 @@ void Network::finish_reading(PeerId peer) {
   if (Link* link = find_stable(links_, peer)) link->finish_reading();
 }
 
+std::size_t Network::backlog_of(PeerId link) {
+  Link* found = find_stable(links_, link);
+  return found != nullptr ? found->writer().backlog() : 0;
+}
+
 std::uint16_t Network::protocol_of(PeerId link) const {
   if (link == kSelf) return wire::kProtocolVersion;
   const Link* found = find_stable(links_, link);

@@ -25,6 +25,7 @@ class Network final : public Links, private Greeter::Host, private Link::Host {
   void send_piece(PeerId peer, wire::Piece piece, std::uint64_t offset) override;
   void disconnect(PeerId peer) override;
   void finish_reading(PeerId peer) override;
+  std::size_t backlog_of(PeerId link) override;
   std::uint16_t protocol_of(PeerId link) const override;
   bool was_accepted(PeerId peer) const override;
   bool was_dialed() const override { return name_proof_.holds(os::now()); }

@@ -40,9 +40,18 @@ void OwnerRequest::start() {
 }
 
 void OwnerRequest::forget() {
+  if (turn_) turn_->leave();
   owner_requests_.erase(number_);
   ListHook<OwnerRequest>::unlink();
   Detector::Wait::unlink();
+}
+
+bool OwnerRequest::has_turn() {
+  if (!turn_) {
+    turn_ = std::make_unique<QuestionLines::Ticket>(worker_.tools().lines, worker_.id(),
+                                                    [this] { ask(); });
+  }
+  return turn_->has_turn() || turn_->take(route_.owner);
 }
 
 void OwnerRequest::finish(const Failure& failure) {
@@ -83,6 +92,7 @@ std::vector<wire::Whereabouts> without_the_gone(std::span<const wire::Whereabout
 }
 
 void LocateRequest::ask() {
+  if (objects_.size() > QuestionLines::kMostInShortLocate && !has_turn()) return;
   transfer_.peers().send(owner_node_, wire::Locate{{route_.owner}, number_}, objects_);
 }
 
@@ -173,6 +183,7 @@ void ReplicateRequest::answer(std::span<const Failure> failures) {
 }
 
 void CensusRequest::ask() {
+  if (!has_turn()) return;
   transfer_.peers().send(owner_node_, wire::AskCensus{{route_.owner}, number_});
 }
 

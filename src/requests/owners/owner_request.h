@@ -6,6 +6,7 @@
 #include <span>
 #include <vector>
 
+#include "requests/question_lines.h"
 #include "requests/request.h"
 
 namespace plasmid {
@@ -30,12 +31,15 @@ class OwnerRequest : public Request, public ListHook<OwnerRequest>, private Dete
  protected:
   void finish(const Failure& failure);
   void forget();
+  // For a question whose answer is long. If it is false, ask() is called again in its turn.
+  bool has_turn();
 
   const wire::Route route_;
   const PeerId owner_node_;
   const std::uint64_t number_;  // The tag on the wire: a worker's own would not be unique there.
 
  private:
+  std::unique_ptr<QuestionLines::Ticket> turn_;
   Map<std::uint64_t, OwnerRequest*>& owner_requests_;
 };
 

@@ -62,6 +62,11 @@ Shell::Link& Shell::link_to_flush(PeerId peer) {
 
 Buffer& Shell::outbox(PeerId peer) { return link_to_flush(peer).channel.writer().messages(); }
 
+std::size_t Shell::backlog_of(PeerId peer) {
+  Link* link = find_stable(links_, peer);
+  return link != nullptr ? link->channel.writer().backlog() : 0;
+}
+
 void Shell::send_piece(PeerId peer, wire::Piece piece, std::uint64_t offset) {
   link_to_flush(peer).channel.writer().add_piece(piece, offset);
 }

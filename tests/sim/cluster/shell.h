@@ -24,6 +24,7 @@ class Shell final : public Links {
 
   Buffer& outbox(PeerId peer) override;
   void send_piece(PeerId peer, wire::Piece piece, std::uint64_t offset) override;
+  std::size_t backlog_of(PeerId peer) override;
   void disconnect(PeerId peer) override;
   void finish_reading(PeerId peer) override;
   bool was_accepted(PeerId peer) const override;
