@@ -22,11 +22,14 @@ The first rule was to save unless an exception was being handled. That [failed i
 | `close`, or the ordinary end of a `with` | Saved, or it raises |
 | An exception that leaves a `with`, the file's own or a wrapper's | Not saved. An exit with 0 becomes one with 1 |
 | `close` in `except` or `finally` | Not saved, and it raises. The end of a loop at `EOFError` looks just like a clean-up |
-| Its release, by the call that took it with no name, or by a compressor's explicit `close` | Saved, if no exception is in flight |
+| Its release, by the call that took it with no name, by a compressor's explicit `close`, or by a function whose `with` took it and cannot have failed | Saved, if no exception is in flight |
 | Any other finalizer, the file's own or a wrapper's | Not saved. The next call raises, unless it writes that key, or else the process exits with 1 |
 
-Never to save in a finalizer would be 80 lines simpler. But `pickle.dump(x, fs.open(url, "wb"))` is common, and in a pool's worker no exit status is seen.
+Never to save in a finalizer would be 200 lines simpler. But `pickle.dump(x, fs.open(url, "wb"))` is common, and in a pool's worker no exit status is seen.
 A finalizer cannot simply ask for an exception: Python hides the one in flight from `__del__`, and a traceback keeps a file alive until long after the handler. So it checks that the opening statement is still running, and a capsule's destructor, which does see an exception in flight, saves the file.
+
+An independent tester (a model) broke the first form of this in five ways. It trusted the `__exit__(None, None, None)` of an `ExitStack`'s `close`, and the `close` of PyArrow's destructors. It took any subclass of `TextIOWrapper` for one in its finalizer. It raised for a dropped file inside `cat(on_error="omit")`.
+And it saved too few unnamed files, which a pool's task then lost. [Some of that remains](bugs/fsspec-unclosed-file-in-a-pool.md).
 
 We expected no fix for PyArrow's `write_dataset`, since it seemed to close a failed file from C++. It only drops the file, and the finalizer had saved it.
 

@@ -74,6 +74,7 @@ def _one_call(method: Callable[Concatenate[Any, _P], _T]) -> Callable[Concatenat
     def call(fs: Any, /, *arguments: _P.args, **options: _P.kwargs) -> _T:
         if fs._thread.call is not None:
             return method(fs, *arguments, **options)
+        uploads.raise_for_dropped()  # Not in a later step, whose errors fsspec may pass over.
         with fs._within(_Call()):
             return method(fs, *arguments, **options)
 
@@ -127,7 +128,8 @@ class PlasmidFileSystem(AbstractFileSystem):
             jobs[name] = self._jobs_by_id.get(name) or self._find_job(name)
         if is_written:
             uploads.forget_dropped((jobs[name], key))
-        uploads.raise_for_dropped()
+        if self._thread.call is None:
+            uploads.raise_for_dropped()
         return jobs[name], key
 
     def _find_job(self, name: str) -> Job:
@@ -161,7 +163,6 @@ class PlasmidFileSystem(AbstractFileSystem):
     def info(self, path: str, **options: Any) -> _Info:
         path = self._strip_protocol(path)
         if "/" not in path:
-            uploads.raise_for_dropped()
             try:
                 if path and path not in self._call.jobs:
                     self._call.jobs[path] = self._find_job(path)
@@ -190,7 +191,6 @@ class PlasmidFileSystem(AbstractFileSystem):
     def _entries(self, path: str, depth: int | None) -> list[_Info] | None:
         """Those under a directory, down to that depth. A name may be a file and a directory."""
         if not path:
-            uploads.raise_for_dropped()
             jobs = {job.id: job for job in self.store.jobs()}
             self._call.jobs |= jobs
             entries = list(map(_entry, jobs))
@@ -246,6 +246,8 @@ class PlasmidFileSystem(AbstractFileSystem):
         return super().glob(path, maxdepth, **options)
 
     def walk(self, *arguments: Any, **options: Any) -> Iterator[Any]:
+        if self._thread.call is None:
+            uploads.raise_for_dropped()
         call, steps = self._call, super().walk(*arguments, **options)
         while True:
             with self._within(call):

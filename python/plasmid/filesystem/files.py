@@ -44,11 +44,14 @@ class Writer(PlasmidFile):
         self._handled, self._failing_withs = sys.exception(), closers.failing_withs()
         self._was_in_finalizer = closers.is_in_finalizer()
         self._is_wrapper_collected = False
+        self._is_ours = False  # That wrapper is a Compressor, which outlasts its finalizer.
+        self._has_closer = False  # A wrapper's close() has written, perhaps for its finalizer.
         self._close: closers.ExplicitClose | None = None
         super().__init__(fs, path, mode, **options)
 
     def write(self, data: Any) -> int:
         if (caller := sys._getframe().f_back) and caller.f_code.co_name == "close":
+            self._has_closer = True
             self._close = None if closers.is_in_finalizer() else closers.ExplicitClose(caller)
         return int(super().write(data))
 
@@ -68,20 +71,28 @@ class Writer(PlasmidFile):
         is_collected, self._is_wrapper_collected = self._is_wrapper_collected, False
         if self.closed or is_collected or closers.is_in_finalizer() > self._was_in_finalizer:
             return  # That a wrapper is collected says nothing of the file's success.
+        if self._opening.is_by_arrow:
+            is_meant = self._opening.is_close_meant(sys._getframe().f_back)
+            if is_meant is None:
+                raise OSError(self._upload.complaint("may have been dropped, not closed"))
+            if not is_meant:
+                return
         if closers.failing_withs() > self._failing_withs:
-            return self.__exit__(None, sys.exception(), None)
+            return self._fail(sys.exception())
         if (error := self._new_exception()) is None:
-            return self.__exit__(None, None, None)
+            super().close()
+            return self.commit() if self.autocommit else self._upload.settle()
         self.discard()
         why = f"was closed while {type(error).__name__} was being handled"
         raise OSError(f"{self._upload.complaint(why)}. If it is whole, close it after the handler")
 
     def __exit__(self, kind: object, error: BaseException | None, traceback: object) -> None:
-        if self.closed:
-            return
-        if error is None:
-            super().close()
-            return self.commit() if self.autocommit else self._upload.settle()
+        if error is None:  # An ExitStack's close() says so too, whatever has happened.
+            self.close()
+        elif not self.closed:
+            self._fail(error)
+
+    def _fail(self, error: BaseException | None) -> None:
         self.discard()
         complaint = self._upload.complaint(f"was closed by {type(error).__name__}")
         if isinstance(error, GeneratorExit):  # These two would pass for a success.
@@ -104,12 +115,16 @@ class Writer(PlasmidFile):
         if self.closed:
             return
         if closers.failing_withs() > self._failing_withs and isinstance(sys.exception(), Exception):
-            return self.__exit__(None, sys.exception(), None)
-        if self._opening.is_by_arrow:
+            return self._fail(sys.exception())
+        if self._opening.is_by_arrows_thread:
             return self.discard()
         is_whole = self._new_exception() is None and (
-            self._opening.is_done_with_file() or bool(self._close and self._close.is_running())
+            bool(self._close and self._close.is_running())
+            or self._opening.has_succeeded(may_hide_error=self._has_closer and not self._is_ours)
         )
+        if not is_whole and self._handled is None and self._opening.has_failed():
+            self.discard()
+            return warnings.warn(self._upload.complaint("was left open by an error"), stacklevel=1)
         super().close()
         self._end = _native.on_release(functools.partial(self._upload.end_unclosed, is_whole))
 
@@ -119,6 +134,7 @@ class Compressor(io.BufferedIOBase):
 
     def __init__(self, file: Writer, compress: Callable[..., Any]) -> None:
         self._file, self._stream = file, compress(file, mode="w")
+        file._is_ours = True
         self._is_wrapper_collected = False
 
     @property

@@ -1,9 +1,11 @@
 """A file of plasmid:// is saved whole or not at all, and never dropped in silence."""
 
 import contextlib
+import csv
 import gc
 import gzip
 import io
+import itertools
 import json
 import pickle
 import threading
@@ -12,10 +14,12 @@ import weakref
 import fsspec
 import pandas as pd
 import pyarrow as pa
+import pyarrow.csv
 import pyarrow.dataset as ds
 import pyarrow.parquet as pq
 import pytest
 from fsspec.spec import AbstractBufferedFile
+from pyarrow.fs import FSSpecHandler, PyFileSystem, copy_files
 
 from plasmid.filesystem.files import Writer
 from support import pattern, wait_until
@@ -24,6 +28,13 @@ pytestmark = pytest.mark.filterwarnings("ignore:.*is not saved")
 
 KEY, URL = "cohort/k", "plasmid://cohort/k"
 TEXT = pattern(1, 200_000).hex()
+
+
+class Subclass(io.TextIOWrapper):
+    def close(self):
+        super().close()
+
+
 OPENERS = {
     "binary": lambda fs: fs.open(KEY, "wb"),
     "text": lambda fs: fs.open(KEY, "w"),
@@ -32,6 +43,7 @@ OPENERS = {
     "zip": lambda fs: fs.open(KEY, "wb", compression="zip"),
     "by url": lambda fs: fsspec.open(URL, "wb"),
     "xz text by url": lambda fs: fsspec.open(URL, "w", compression="xz"),
+    "subclass": lambda fs: Subclass(fs.open(KEY, "wb")),
     "own wrapper": lambda fs: io.TextIOWrapper(io.BufferedWriter(fs.open(KEY, "wb"))),
 }
 each_opener = pytest.mark.parametrize("how", OPENERS)
@@ -185,6 +197,159 @@ def test_a_file_with_no_name_is_saved_if_the_call_that_took_it_succeeds(fs, here
     assert here.keys(here.jobs()[0]) == {}
     save(fs, [TEXT])
     assert load(fs.cat(KEY)) == [TEXT]
+
+
+TABLE = pa.table({"pos": range(9)})
+
+
+def arrow(fs):
+    return PyFileSystem(FSSpecHandler(fs))
+
+
+def in_two_files(fs, step):
+    (lambda *files: [(file.write(b"A"), step()) for file in files])(
+        fs.open(KEY, "wb"), fs.open(f"{KEY}2", "wb")
+    )
+
+
+def by_a_csv_writer(fs, step):
+    csv.writer(fs.open(KEY, "w")).writerows(itertools.starmap(step, [(), ()]))
+
+
+def by_a_parquet_writer(fs, step):
+    with pq.ParquetWriter(fs.open(KEY, "wb"), TABLE.schema) as writer:
+        writer.write(TABLE)
+        step()
+
+
+def by_an_arrow_writer(fs, step):
+    with pa.ipc.new_file(arrow(fs).open_output_stream(KEY), TABLE.schema) as writer:
+        writer.write(TABLE)
+        step()
+
+
+def in_a_compressed_stream(fs, step):
+    with pa.csv.CSVWriter(arrow(fs).open_output_stream(f"{KEY}.gz"), TABLE.schema) as writer:
+        writer.write(TABLE)
+        step()
+
+
+def in_a_stack(fs, step):
+    stack = contextlib.ExitStack()
+    with contextlib.closing(stack):
+        stack.enter_context(fs.open(KEY, "wb")).write(b"A")
+        step()
+
+
+@pytest.mark.parametrize(
+    "task",
+    [
+        in_two_files,
+        by_a_csv_writer,
+        by_a_parquet_writer,
+        by_an_arrow_writer,
+        in_a_compressed_stream,
+        in_a_stack,
+        lambda fs, step: pa.csv.write_csv(step() and TABLE, arrow(fs).open_output_stream(KEY)),
+    ],
+)
+def test_a_task_that_hands_its_file_on_saves_it_only_if_it_succeeds(fs, here, task):
+    errors = []
+
+    def step():
+        gc.collect()
+        raise ZeroDivisionError
+
+    for is_in_cycle in (False, True, False):
+        try:
+            task(fs, step)
+        except ZeroDivisionError as error:
+            error.cycle = is_in_cycle and error
+            errors[:] = [error]
+        with contextlib.suppress(RuntimeError):
+            fs.ls("cohort")
+    errors.clear()
+    gc.collect()
+    with contextlib.suppress(RuntimeError):
+        fs.ls("cohort")
+    assert here.keys(here.jobs()[0]) == {}
+    task(fs, lambda: ["A"])
+    assert len(fs.ls("cohort")) == 1 + (task is in_two_files)
+
+
+@pytest.mark.parametrize("name", [KEY, f"{KEY}.gz"])
+def test_an_arrow_stream_is_saved_by_each_way_to_close_it(fs, name):
+    with arrow(fs).open_output_stream(f"{name}/with") as stream:
+        stream.write(b"A")
+    arrow(fs).open_output_stream(name).close()
+    with contextlib.ExitStack() as stack:
+        stack.enter_context(arrow(fs).open_output_stream(f"{name}/stack"))
+    pq.write_table(TABLE, f"{name}/parquet", filesystem=fs)
+    pq.write_to_dataset(TABLE, f"{name}/set", filesystem=fs, use_threads=False)
+    fs.pipe("cohort/source", b"A")
+    copy_files("cohort/source", f"{name}/copy", arrow(fs), arrow(fs))
+    assert len(fs.find(name)) == 6
+
+
+def test_a_task_that_fails_with_its_file_open_fails_no_later_call(fs):
+    def task():
+        write(file := fs.open(KEY, "wb"))
+        raise ZeroDivisionError(file.tell())
+
+    try:
+        task()
+    except ZeroDivisionError as error:
+        assert error.args
+    assert fs.ls("cohort") == []
+
+
+def test_a_file_that_is_kept_in_a_list_is_not_saved_when_its_function_returns(fs):
+    def task():
+        files = []
+        files.append(fs.open(KEY, "wb"))
+        write(files[0])
+
+    task()
+    with pytest.raises(RuntimeError, match="never closed"):
+        fs.ls("cohort")
+
+
+@pytest.mark.xfail(reason="journal/bugs/fsspec-unclosed-file-in-a-pool.md")
+def test_a_pools_task_that_leaves_its_file_to_the_collector_saves_it_or_fails(fs, start_worker):
+    script = f"""
+        import concurrent.futures, fsspec
+        def task():
+            file = fsspec.filesystem("plasmid").open({KEY!r}, "wb")
+            file.write(b"A")
+        with concurrent.futures.ProcessPoolExecutor(1) as pool:
+            pool.submit(task).result()
+    """
+    assert start_worker(script).wait() != 0 or fs.exists(KEY)
+
+
+@pytest.mark.xfail(reason="journal/bugs/fsspec-unclosed-file-in-a-pool.md")
+def test_a_native_call_that_fails_saves_no_compressed_stream(fs):
+    table = pa.table({"text": pa.array([b"A", b"\xff"])})
+    options = pa.csv.WriteOptions(batch_size=1)
+    with pytest.raises(pa.ArrowInvalid):
+        pa.csv.write_csv(table, arrow(fs).open_output_stream(f"{KEY}.gz"), options)
+    assert not fs.exists(f"{KEY}.gz")
+
+
+def test_a_function_that_may_have_caught_an_error_leaves_its_file_unsaved(fs):
+    def task():
+        with (
+            contextlib.suppress(EOFError),
+            pa.ipc.new_file(arrow(fs).open_output_stream(KEY), TABLE.schema) as writer,
+        ):
+            writer.write(TABLE)
+            raise EOFError
+
+    fs.pipe("cohort/a", b"A")
+    task()
+    with pytest.raises(RuntimeError, match="never closed"):
+        fs.cat(["cohort/a"], on_error="omit")
+    assert fs.find("cohort") == ["cohort/a"]
 
 
 def test_a_finalizer_that_cannot_tell_or_cannot_save_fails_the_next_call(fs):
