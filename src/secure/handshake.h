@@ -51,6 +51,8 @@ class Handshake {
   // What the dialer gave to say_hello(). Of an IPv6 address only the last four bytes travel, and
   // the rest is taken from the dialer's name.
   Address source() const;
+  // No two Hellos that were made with the secret have the same.
+  std::uint64_t hello_digest() const { return checksum_of(bytes_of(hello_)); }
 
   // The acceptor may believe these only once the handshake has succeeded.
   const Address& dialer() const { return hello_.from; }

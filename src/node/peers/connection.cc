@@ -38,7 +38,7 @@ bool Connection::is_older_than_listener() const {
 // Before the Answer, since an intruder needs his socket to pass that on, but not for long after.
 bool Connection::is_intercepted(int socket) const {
   return guard_ != nullptr && handshake_.awaits_proof() && !has_spoken_ &&
-         guard_->is_intercepted(socket, handshake_.source());
+         guard_->is_intercepted(socket, handshake_.source(), handshake_.hello_digest());
 }
 
 Cause Connection::shake_hands(int socket, bool readable) {

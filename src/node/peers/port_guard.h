@@ -8,6 +8,7 @@
 
 #include <optional>
 
+#include "base/containers.h"
 #include "os/process.h"
 #include "os/tcp.h"
 
@@ -22,13 +23,18 @@ class PortGuard {
   Duration listened() const { return os::now() - since_; }
 
   // Whether the dialer's own connection, from `source`, ends at another user's socket on this
-  // node's port. `socket` is the one on which its Hello came.
-  bool is_intercepted(int socket, const Address& source);
+  // node's port. `socket` is the one on which its Hello came. To find out takes a question to the
+  // kernel for each interface, so a `hello` that has been here before is refused without one.
+  bool is_intercepted(int socket, const Address& source, std::uint64_t hello);
 
  private:
+  bool is_replay(std::uint64_t hello);
+
   Address dialed_;
   Time since_ = os::now();
   std::optional<os::SocketTable> sockets_ = os::SocketTable::open();
+  Set<std::uint64_t> hellos_;
+  Set<std::uint64_t> older_hellos_;
 };
 
 }  // namespace plasmid

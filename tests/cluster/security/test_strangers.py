@@ -118,6 +118,18 @@ def test_a_node_without_the_secret_learns_nothing_and_changes_nothing(start_clus
     assert owner.get(ref) == b"confidential"
 
 
+def test_a_hello_that_has_come_by_another_way_before_is_not_answered(start_testbed):
+    """Each answer costs a question to the kernel for each of the machine's interfaces."""
+    testbed = start_testbed(2)
+    testbed.settle()
+    owner, reader = testbed.connect(0), testbed.connect(1)
+    reader.get(owner.put(b"first"))
+    hello = next(iter(testbed.wires[1][0].streams))[:HELLO_BYTES]
+    say_to(testbed.nodes[0], hello)
+    assert say_to(testbed.nodes[0], hello) == b""
+    assert reader.get(owner.put(b"second")) == b"second"
+
+
 @plain_and_encrypted
 def test_a_replayed_connection_learns_nothing_and_changes_nothing(start_testbed, encrypt):
     testbed = start_testbed(2)
