@@ -7,6 +7,7 @@
 
 #include <algorithm>
 #include <cstring>
+#include <deque>
 #include <limits>
 #include <tuple>
 #include <utility>
@@ -56,9 +57,7 @@ Result<wire::Undrained> send_drain(Session& session, wire::Drain::Step step, Dea
 }
 
 // An owner that has ended meanwhile owns nothing.
-Result<Owned> take_census(Session& session, OwnerId owner, Deadline& deadline) {
-  Call call(session);
-  call.send(wire::AskCensus{{owner, session.address()}});
+Result<Owned> take_census(Call& call, OwnerId owner, Deadline& deadline) {
   const Result<wire::Message> reply = call.wait(deadline);
   if (!reply) return fail(reply.error());
   Owned owned{.owner = owner};
@@ -80,9 +79,12 @@ Result<std::vector<Owned>> survey(Session& session, Deadline& deadline) {
   call.send(wire::AskOwners{});
   const auto owners = call.wait_for<wire::Owners>(deadline, std::nullopt);
   if (!owners) return fail(owners.error());
+  std::deque<Call> censuses;  // All at once, so that silent owners share one timeout.
+  for (const OwnerId owner : *owners)
+    censuses.emplace_back(session).send(wire::AskCensus{{owner, session.address()}});
   std::vector<Owned> all;
-  for (const OwnerId owner : *owners) {
-    Result<Owned> owned = take_census(session, owner, deadline);
+  for (auto census = censuses.begin(); const OwnerId owner : *owners) {
+    Result<Owned> owned = take_census(*census++, owner, deadline);
     if (!owned) return fail(owned.error());
     if (owned->objects > 0 || owned->silent) all.push_back(std::move(*owned));
   }

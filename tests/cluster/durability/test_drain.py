@@ -1,5 +1,6 @@
 """Making a node safe to stop."""
 
+import signal
 import time
 
 import pytest
@@ -48,6 +49,17 @@ def test_a_drain_lists_what_would_die_and_refuses_unless_forced(cluster, command
     assert command("drain", "--force", "--socket", cluster.nodes[0].socket).returncode == 0
     cluster.nodes[0].kill()
     assert there.get_many([theirs, detached]) == [b"theirs", b"detached"]
+
+
+def test_silent_workers_cost_a_drain_one_timeout_together(start_cluster, start_worker):
+    cluster = start_cluster(2, timeout=2)
+    script = "store = plasmid.connect(sys.argv[1]); print(store.put(b'x')); sys.stdin.read()"
+    workers = [start_worker(script, cluster.nodes[0].socket) for _ in range(12)]
+    assert all(worker.stdout.readline() for worker in workers)
+    for worker in workers:
+        worker.send_signal(signal.SIGSTOP)
+    with pytest.raises(plasmid.InvalidArgument, match="would die"):
+        cluster.connect(0).drain(timeout=15)  # In turn they would take over 20 s.
 
 
 def test_a_drained_node_takes_no_primaries_until_it_is_put_back(cluster, command, here, there):
