@@ -27,6 +27,7 @@
 #include "catalog/server/server.h"
 #include "node/memory/store_sweeper.h"
 #include "node/node.h"
+#include "node/startup.h"
 #include "os/fd.h"
 #include "os/process.h"
 
@@ -102,7 +103,7 @@ std::vector<CLI::ConfigItem> TomlOptions::from_config(std::istream& input) const
     if (value.is_array() && option->get_expected_max() > 1) {
       for (const toml::node& each : *value.as_array())
         inputs.push_back(as_argument(key.str(), each, false));
-      if (inputs.empty()) options.pop_back();
+      if (inputs.empty()) refuse(value.source(), fmt::format("{} is an empty list", key.str()));
     } else {
       inputs = {as_argument(key.str(), value, is_flag)};
     }
@@ -245,20 +246,39 @@ void add_options(CLI::App& app, NodeOptions& options) {
   add_launchers_options(app, options);
 }
 
+// Last first, as CLI11 takes them. It would give `--name=` the next word as its value.
+std::vector<std::string> words_of(Arguments arguments) {
+  std::vector<std::string> words;
+  for (const std::string_view word : arguments.subspan(1)) {
+    const bool has_empty_value = word.starts_with("--") && word.find('=') == word.size() - 1;
+    words.emplace_back(word.substr(0, word.size() - (has_empty_value ? 1 : 0)));
+    if (has_empty_value) words.emplace_back();
+  }
+  std::ranges::reverse(words);
+  return words;
+}
+
 void parse(CLI::App& app, Arguments arguments) {
   app.allow_extras();  // CLI11's own complaint lists them backwards.
   try {
-    app.parse(static_cast<int>(arguments.size()), arguments.data());
+    app.parse(words_of(arguments));
   } catch (const CLI::FileError& error) {
     throw CLI::ValidationError("--config", error.what());
   }
   if (const auto extras = app.remaining(); !extras.empty()) {
     throw CLI::ValidationError(fmt::format("{} is not an option", extras.front()));
   }
+  for (const CLI::Option* option : app.get_options()) {
+    for (const std::string& value : option->results()) {
+      if (value.starts_with("--"))
+        throw CLI::ValidationError(option->get_name(), "it has no value before " + value);
+    }
+  }
 }
 
-// Adds --config, parses the arguments into `options`, and then calls `serve`.
+// Adds --config, parses the arguments into `options`, checks them, and then calls `serve`.
 int run_service(CLI::App& app, Arguments arguments, NodeOptions& options,
+                Result<> (*check_options)(const NodeOptions&),
                 const std::function<Result<int>()>& serve) {
   os::end_at_stop_signals();
   app.get_formatter()->column_width(32);
@@ -268,6 +288,8 @@ int run_service(CLI::App& app, Arguments arguments, NodeOptions& options,
   try {
     parse(app, arguments);
     if (app.count("--encrypt") > 0) options.encrypt = app["--encrypt"]->as<bool>();
+    if (const Result<> valid = check_options(options); !valid)
+      throw CLI::ValidationError(valid.error().message);
   } catch (const CLI::Success& help) {
     return app.exit(help);
   } catch (const CLI::ParseError& error) {
@@ -287,7 +309,8 @@ int node_command(Arguments arguments) {
       "SIGHUP reads --secret-file again.\n"
       "A SIZE is bytes, or has a unit: 500MB, 64GiB. A TIME is like 250ms, 10s, 5m or 1h.");
   add_options(app, options);
-  return run_service(app, arguments, options, [&] { return run_node(options); });
+  return run_service(app, arguments, options, check_node_options,
+                     [&] { return run_node(options); });
 }
 
 // plasmid catalog
@@ -335,7 +358,8 @@ int catalog_command(Arguments arguments) {
   app.add_flag("--no-sync", options.skips_syncs,
                "Never wait for the disk; only for a cluster that ends with this machine");
   add_launchers_options(app, shared);
-  return run_service(app, arguments, shared, [&] { return catalog::run_server(options); });
+  return run_service(app, arguments, shared, check_shared_options,
+                     [&] { return catalog::run_server(options); });
 }
 
 // The other commands

@@ -200,7 +200,7 @@ Result<std::vector<wire::Key>> read_secrets(const std::string& path, const Users
   return keys;
 }
 
-Result<std::vector<status::Member>> read_seeds(const NodeOptions& options) {
+Result<std::vector<status::Member>> parse_seeds(const NodeOptions& options) {
   std::vector<status::Member> named;
   for (const std::string& names : options.join) {
     if (const Result<> added = add_names(names, named); !added)
@@ -208,7 +208,13 @@ Result<std::vector<status::Member>> read_seeds(const NodeOptions& options) {
   }
   if (named.empty() && !options.join.empty())
     return fail(ErrorCode::kInvalidArgument, "--join names no address; give it the catalog's");
-  std::vector<status::Member> seeds = look_up(named);
+  return named;
+}
+
+Result<std::vector<status::Member>> read_seeds(const NodeOptions& options) {
+  const Result<std::vector<status::Member>> named = parse_seeds(options);
+  if (!named) return fail(named.error());
+  std::vector<status::Member> seeds = look_up(*named);
   for (const status::Member& seed : seeds) {
     if (!seed.address)
       log::warn("peer_unknown", "it is left out until it is found", {{"peer", seed.name}});

@@ -19,8 +19,10 @@ using Users = std::set<uid_t>;
 // A key for each secret in the file, in order. There is at least one.
 Result<std::vector<wire::Key>> read_secrets(const std::string& path, const Users& owners = {});
 
-// The names in --join, which may have commas or spaces between them, once for each of their
-// addresses. Blocks while it looks the hosts up. One that is not found has no address.
+// The names in --join, which may have commas or spaces between them.
+Result<std::vector<status::Member>> parse_seeds(const NodeOptions& options);
+// The same, once for each of their addresses. Blocks while it looks the hosts up. One that is not
+// found has no address.
 Result<std::vector<status::Member>> read_seeds(const NodeOptions& options);
 
 // Fails if `self` is on loopback, where some of `seeds` could not reach it.

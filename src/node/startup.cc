@@ -42,9 +42,6 @@ tl::unexpected<Error> refuse(fmt::format_string<Arguments...> format, Arguments&
 }
 
 Result<> take_clock(const NodeOptions& options, Resources& resources) {
-  if (options.timeout < kShortestTimeout || options.timeout > kLongestTimeout) {
-    return refuse("--timeout must be from 100ms to 24h");
-  }
   if (sodium_init() < 0) return fail(ErrorCode::kSystem, "cannot get random numbers");
   resources.settings.incarnation = os::unpredictable<std::uint64_t>();
   resources.settings.timeout = options.timeout;
@@ -53,16 +50,6 @@ Result<> take_clock(const NodeOptions& options, Resources& resources) {
 }
 
 Result<> take_limits(const NodeOptions& options, Resources& resources) {
-  if (options.store_bytes < kSmallestStore || options.store_bytes >= Layout::kLargestObject) {
-    return refuse("--store must be from {} to below {}", format_size(kSmallestStore),
-                  format_size(Layout::kLargestObject));
-  }
-  if (options.inflight_bytes < Budget::kSmallest) {
-    return refuse("--inflight must be at least {}", format_size(Budget::kSmallest));
-  }
-  if (options.orphan_time < options.timeout) {
-    return refuse("--orphan-time must be at least --timeout: silence that brief proves nothing");
-  }
   Settings& settings = resources.settings;
   settings.inflight_bytes = options.inflight_bytes;
   settings.quota_bytes = options.quota_bytes;
@@ -79,8 +66,6 @@ Result<> take_secrets(const NodeOptions& options, Resources& resources) {
   if (!options.secret_file.empty()) {
     return read_secrets(options.secret_file).map([&](auto keys) { resources.keyring = {keys}; });
   }
-  if (options.encrypt == true)
-    return refuse("--encrypt needs a --secret-file to derive its keys from");
   if (os::stands_for_many_users(geteuid())) {
     return refuse("this user namespace shows other users as the node's own; give a --secret-file");
   }
@@ -199,10 +184,7 @@ Result<> take_exit_with(const NodeOptions& options, Resources& resources) {
 }
 
 Result<> take_spill_file(const NodeOptions& options, Resources& resources) {
-  if (options.spill_dir.empty()) {
-    if (options.spill_bytes != 0) return refuse("--spill-limit needs a --spill-dir");
-    return {};
-  }
+  if (options.spill_dir.empty()) return {};
   resources.spill_file = os::open_nameless_file(options.spill_dir);
   if (!resources.spill_file)
     return os::last_error("make a file in --spill-dir " + options.spill_dir);
@@ -214,8 +196,6 @@ Result<> take_spill_file(const NodeOptions& options, Resources& resources) {
 
 // The kernel would not refuse the pages: it would kill something. See docs/memory.md.
 Result<> size_heap(const NodeOptions& options, Resources& resources) {
-  if (options.heap_bytes != 0 && options.heap_bytes < CountedHeap::kSmallest)
-    return refuse("--heap must be at least {}", format_size(CountedHeap::kSmallest));
   const std::uint64_t page_tables = options.store_bytes / 256;
   std::uint64_t rest = options.store_bytes + page_tables + options.inflight_bytes + kProcessBytes +
                        (2 * resources.settings.spill_buffer_bytes);
@@ -307,6 +287,34 @@ Result<Resources> take_steps(const NodeOptions& options, std::initializer_list<S
 }
 
 }  // namespace
+
+Result<> check_shared_options(const NodeOptions& options) {
+  if (options.timeout < kShortestTimeout || options.timeout > kLongestTimeout) {
+    return refuse("--timeout must be from 100ms to 24h");
+  }
+  if (options.encrypt == true && options.secret_file.empty())
+    return refuse("--encrypt needs a --secret-file to derive its keys from");
+  return {};
+}
+
+Result<> check_node_options(const NodeOptions& options) {
+  if (auto shared = check_shared_options(options); !shared) return shared;
+  if (options.store_bytes < kSmallestStore || options.store_bytes >= Layout::kLargestObject) {
+    return refuse("--store must be from {} to below {}", format_size(kSmallestStore),
+                  format_size(Layout::kLargestObject));
+  }
+  if (options.inflight_bytes < Budget::kSmallest) {
+    return refuse("--inflight must be at least {}", format_size(Budget::kSmallest));
+  }
+  if (options.orphan_time < options.timeout) {
+    return refuse("--orphan-time must be at least --timeout: silence that brief proves nothing");
+  }
+  if (options.heap_bytes != 0 && options.heap_bytes < CountedHeap::kSmallest)
+    return refuse("--heap must be at least {}", format_size(CountedHeap::kSmallest));
+  if (options.spill_dir.empty() && options.spill_bytes != 0)
+    return refuse("--spill-limit needs a --spill-dir");
+  return parse_seeds(options).map([](const auto& /*seeds*/) {});
+}
 
 // Last, so that until the node can answer, peers are refused rather than kept waiting.
 Result<> start_listening(const NodeOptions& options, Resources& resources) {

@@ -30,6 +30,11 @@ struct Resources {
   bool are_datasets_immutable = false;
 };
 
+// These find the mistakes that no second try can mend. The first is for a catalog too.
+Result<> check_shared_options(const NodeOptions& options);
+Result<> check_node_options(const NodeOptions& options);
+
+// REQUIRES: the options have been checked.
 Result<Resources> acquire_resources(const NodeOptions& options);
 
 // What a catalog needs too: the secrets, the two ports and --exit-with. It does not listen yet.

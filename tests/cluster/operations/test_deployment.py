@@ -28,11 +28,30 @@ NODE = [machine.native_binary(), "node"]
         ('peers = "/etc/plasmid/peers"', "`peers`.*plasmid catalog.*--join"),
         ('encrypt = "yes"', "encrypt takes true or false"),
         ('store = "plenty"', "--store.*plenty"),
+        ("join = []", "join is an empty list"),
     ],
 )
 def test_a_mistake_in_the_file_is_pointed_out(text, complaint):
     refused = run(*NODE, "--config", "/dev/stdin", input=text)
     assert refused.returncode == 2 and re.search(complaint, refused.stderr), refused.stderr
+
+
+@pytest.mark.parametrize(
+    "words, complaint",
+    [
+        (["--join=catalog"], "in --join"),
+        (["--timeout=1ms"], "--timeout must be"),
+        (["--spill-limit=1GB"], "needs a --spill-dir"),
+        (["--inflight=64"], "--inflight must be"),
+        (["--rack", "--join=127.0.0.1:1"], "--rack: it has no value"),
+        (["--rack=", "--join=catalog"], "in --join"),
+    ],
+)
+def test_a_mistake_that_no_restart_mends_has_the_status_that_stops_systemd(
+    scratch, words, complaint
+):
+    refused = run(*NODE, "--listen=127.0.0.1:0", f"--socket={scratch}/s", *words)
+    assert refused.returncode == 2 and complaint in refused.stderr, refused.stderr
 
 
 def test_the_sample_file_starts_a_node_that_reports_to_systemd_and_stops_cleanly(scratch):
