@@ -1,6 +1,7 @@
 #include "node/peers/network.h"
 
 #include <poll.h>
+#include <sodium/randombytes.h>
 #include <sys/socket.h>
 
 #include "catalog/client.h"
@@ -73,8 +74,10 @@ class StarvedNode : public testing::Test, private IoThreads::Host, private Worke
   ~StarvedNode() override { threads_.core_lock().unlock(); }
 
   FarEnd call_as(const Address& from) const {
+    secure::Seed seed;
+    randombytes_buf(seed.data(), seed.size());
     FarEnd end{os::dial_tcp(own_.address, kTimeout),
-               secure::Handshake::dial(keyring_, from, own_.address, {})};
+               secure::Handshake::dial(keyring_, from, own_.address, seed)};
     end.handshake.say_hello({});
     end.say(std::exchange(end.handshake.outbox(), {}));
     return end;
