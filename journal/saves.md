@@ -55,7 +55,7 @@ Under faults, a relay resets a connection in place of one answer in ten, and abo
 ## Tickets order the saves
 At first a save's only order was its number, now called its generation. Saves that began between the same two commits shared that, so [the slower one won](bugs/saves-older-save-replaced-a-later.md). Two patches had already been made for saves that were overtaken twice.
 
-An attempt now lists the place, writes a ticket above all that it has seen, and only then lists its job. If it ranks no higher than another, it began before that one listed the job, so the other's state serves it too. Equal ranks are therefore harmless. The ticket becomes the spare, and the highest spare is the save.
+An attempt now lists the place, writes a ticket above all that it has seen, and only then lists its job. If it ranks no higher than another, it began before that one listed the job, so the other's state serves it too. Equal ranks are therefore harmless. The ticket becomes the spare. A save succeeds once it has copied the highest spare to the manifest, and retired the others.
 
 | Option | Why, or why not |
 |---|---|
@@ -66,7 +66,7 @@ An attempt now lists the place, writes a ticket above all that it has seen, and 
 | **A generation, and tickets within it. A record counts until a spare ranks as high** | Every name still means the same to 3.0, and no step needs a later one |
 | Always remove the packs of unfinished saves first | Saves that always overlap would starve. So that happens only on a full disk |
 
-We had rejected a load that reads spares, since it could give an older save for a damaged one. It now reads only a spare that is later than a sound manifest. A reader who may not list gets the manifest.
+We had rejected a load that reads spares, since it could give an older save for a damaged one. It now reads one only if a sound manifest's own spare has been retired. At first it took any higher spare, and an independent tester (a model) showed [what that broke](bugs/saves-copy-over-an-archive-loaded-the-older.md). A reader who may not list gets the manifest.
 
 A first guess was that a straggling part of a load could only be stopped by a conditional request to the catalog. [Freeing its objects](bugs/saves-straggling-load-undid-a-free.md) does the same.
 

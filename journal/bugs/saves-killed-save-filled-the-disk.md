@@ -10,6 +10,8 @@ Status: fixed.
 
 **Fix.** A save that finds the disk full revokes the tickets that nobody has locked, removes their packs, and tries again. A commit renames the same file as a revocation, so a living save whose lock is not seen fails, and commits nothing.
 
-**Test.** `test_no_killed_save_fills_the_disk`.
+A second tester (a model) then filled the disk with the packs of a part that had succeeded. If there is still no room, a save now marks those as dropped, and removes them unless another may have taken them up. Their records still count.
+
+**Test.** `test_no_killed_save_fills_the_disk`, `test_the_parts_of_a_save_that_never_ended_do_not_fill_the_disk`.
 
 **Cost.** None. A bucket with a quota is not helped.

@@ -8,7 +8,7 @@ Status: fixed.
 
 **Cause.** Saves that began between the same two commits had the same number, and the last to write the manifest won.
 
-**Fix.** A save writes a ticket before it lists its job, and commits by turning that into its spare. A load takes the highest spare if the manifest is behind it, and begins again if a later save removes its packs. See [the design](../saves.md#tickets-order-the-saves).
+**Fix.** A save writes a ticket before it lists its job, and commits by turning that into its spare. A load takes the highest spare if the manifest's own has been retired, and begins again if a later save removes its packs. See [the design](../saves.md#tickets-order-the-saves).
 
 **Test.** `test_a_save_that_is_overtaken_at_any_step_never_hides_the_later_one`, `test_a_load_that_is_overtaken_by_a_save_at_any_step_gives_either`.
 

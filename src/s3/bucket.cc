@@ -140,6 +140,7 @@ Result<Response> Bucket::call(const std::string& key, const Query& query, Reques
     if (is_success(response) && request.needs != nullptr && !has_field(response, request.needs)) {
       response.why_broken = "the server's answer is cut off, or makes no sense";
     } else if (is_success(response) || response.status == 404 || response.status == 412) {
+      response.attempts = made;
       return response;
     }
     if (made >= attempts || !may_pass(response)) return fail(error_of(key, response));

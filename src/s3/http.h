@@ -19,6 +19,7 @@ struct Response {
   bool is_hopeless = false;                    // It broke in a way that no retry will mend.
   std::map<std::string, std::string> headers;  // By their names in lower case.
   std::string body;
+  int attempts = 1;  // For the Bucket.
 
   std::string header(const std::string& name) const;
 };

@@ -21,9 +21,20 @@ constexpr std::uint64_t kLeastPartBytes = 16 * kMiB;  // S3 wants 5 MiB, but in 
 constexpr std::uint64_t kMostParts = 10'000;
 constexpr const char* kMarkHeader = "x-amz-meta-plasmid-upload";
 
-// Of S3's checksums, only this one is known to every server. With it a server refuses a body that
-// was damaged on its way, and a bucket with Object Lock demands one.
-Result<std::string> content_md5(const Upload& upload, Extent range, const Bucket::Step& step) {
+using Md5 = std::array<std::uint8_t, 16>;
+
+Md5 digest_of(boost::uuids::detail::md5& hash) {
+  boost::uuids::detail::md5::digest_type words{};  // Their width depends on Boost's version.
+  hash.get_digest(words);
+  Md5 digest{};
+  for (std::size_t at = 0; const auto word : words) {
+    for (std::size_t byte = sizeof word; byte-- > 0;)
+      digest[at++] = static_cast<std::uint8_t>(word >> (8 * byte));
+  }
+  return digest;
+}
+
+Result<Md5> md5_of(const Upload& upload, Extent range, const Bucket::Step& step) {
   boost::uuids::detail::md5 hash;
   Buffer room(std::min<std::uint64_t>(range.length, 256 * kKiB));
   for (std::uint64_t at = range.offset; at < range.end(); at += room.size()) {
@@ -32,17 +43,16 @@ Result<std::string> content_md5(const Upload& upload, Extent range, const Bucket
       return fail(read.error());
     hash.process_bytes(room.data(), room.size());
   }
-  boost::uuids::detail::md5::digest_type words{};  // Their width depends on Boost's version.
-  hash.get_digest(words);
-  std::vector<std::uint8_t> digest;
-  for (const auto word : words) {
-    for (std::size_t byte = sizeof word; byte-- > 0;)
-      digest.push_back(static_cast<std::uint8_t>(word >> (8 * byte)));
-  }
+  return digest_of(hash);
+}
+
+// Of S3's checksums, only this one is known to every server. With it a server refuses a body that
+// was damaged on its way, and a bucket with Object Lock demands one.
+std::string header_with(const Md5& md5) {
   std::array<char, 32> text{};
-  return fmt::format("content-md5:{}",
-                     sodium_bin2base64(text.data(), text.size(), digest.data(), digest.size(),
-                                       sodium_base64_VARIANT_ORIGINAL));
+  sodium_bin2base64(text.data(), text.size(), md5.data(), md5.size(),
+                    sodium_base64_VARIANT_ORIGINAL);
+  return fmt::format("content-md5:{}", text.data());
 }
 
 // A gateway may list directories that were not written, or none that were, or make files of them.
@@ -82,14 +92,17 @@ class Bucket::Uploader {
         : upload(of),
           part_bytes(std::max(kLeastPartBytes, (of.size + kMostParts - 1) / kMostParts)),
           etags(std::max<std::uint64_t>(1, (of.size + part_bytes - 1) / part_bytes)),
+          sums(etags.size()),
           parts_left(etags.size()) {}
 
     const Upload& upload;
     std::uint64_t part_bytes;
     std::vector<std::string> etags;
+    std::vector<Md5> sums;
     std::atomic<std::size_t> parts_left;
     std::string id;  // Empty for an object of one part, and once it is complete.
     bool may_exist = false;
+    bool was_repeated = false;  // Or has failed with no answer.
     bool was_confirmed = false;
   };
 
@@ -119,9 +132,9 @@ Result<> Bucket::Uploader::write_part(State& state, std::size_t part) {
   const Upload& upload = state.upload;
   const std::uint64_t start = part * state.part_bytes;
   Request request{.method = "PUT", .size = std::min(state.part_bytes, upload.size - start)};
-  const Result<std::string> md5 = content_md5(upload, {start, request.size}, bucket_.step_);
+  const Result<Md5> md5 = md5_of(upload, {start, request.size}, bucket_.step_);
   if (!md5) return fail(md5.error());
-  request.signed_headers.push_back(*md5);
+  request.signed_headers.push_back(header_with(state.sums[part] = *md5));
   Result<> read;
   std::uint64_t furthest = 0;
   request.read = [&](std::uint64_t offset, MutableBytes room) {
@@ -166,20 +179,38 @@ Result<Response> Bucket::Uploader::make_object(State& state, const Query& query,
   request.is_exclusive = directory_ && key != *directory_;
   state.may_exist = request.is_exclusive;
   Result<Response> response = bucket_.call(key, query, std::move(request));
+  state.was_repeated = !response || response->attempts > 1;
   if (!response) return response;
   state.was_confirmed = is_success(*response) || is_own(state).value_or(false);
   if (state.was_confirmed) return response;
   return response->status == 412 ? taken() : fail(bucket_.error_of(key, *response));
 }
 
-// A server may keep no marks, and the caller may have no right to read.
+// A server may keep no marks, and the caller may have no right to read. The ETag in a listing then
+// tells, since it is made of the parts' sums. It is the same for the same bytes, but an upload that
+// was refused has been so at its first try.
 Result<bool> Bucket::Uploader::is_own(const State& state) {
-  const Result<Response> head = bucket_.call(state.upload.key, {}, {.method = "HEAD"});
-  if (!head && head.error().code == ErrorCode::kInvalidArgument && state.was_confirmed) return true;
-  return head.map([&](const Response& found) {
-    const std::string mark = found.header(kMarkHeader);
-    return is_success(found) && (mark.empty() ? state.was_confirmed : mark == mark_);
-  });
+  const std::string& key = state.upload.key;
+  const Result<Response> head = bucket_.call(key, {}, {.method = "HEAD"});
+  if (!head && head.error().code != ErrorCode::kInvalidArgument) return fail(head.error());
+  if (head && !is_success(*head)) return false;
+  if (head && !head->header(kMarkHeader).empty()) return head->header(kMarkHeader) == mark_;
+  if (state.was_confirmed || !state.was_repeated) return state.was_confirmed;
+  Md5 whole = state.sums.front();
+  std::string count;
+  if (state.sums.size() > 1) {
+    boost::uuids::detail::md5 hash;
+    hash.process_bytes(state.sums.data(), state.sums.size() * sizeof(Md5));
+    whole = digest_of(hash);
+    count = fmt::format("-{}", state.sums.size());
+  }
+  bool is_same = false;
+  const auto note = [&](const Object& found) {
+    is_same =
+        found.key == key && found.etag == fmt::format("{:02x}{}", fmt::join(whole, ""), count);
+    return false;
+  };
+  return bucket_.list(key, note).map([&] { return is_same; });
 }
 
 Result<> Bucket::Uploader::write(std::size_t first, std::size_t end) {

@@ -23,7 +23,8 @@ namespace plasmid::archive {
 namespace {
 
 constexpr int kMostHomes = 8;  // For one object. A full one may take --full-timeout to refuse it.
-constexpr int kMostSaves = 8;  // That one load begins, if each is replaced while it is read.
+constexpr int kMostWithoutNode = 3;  // Tries. The view of the members may lag behind the first.
+constexpr int kMostSaves = 8;        // That one load begins, if each is replaced while it is read.
 
 bool is_same(const SavedObject& saved, const Ref& ref) {
   return saved.size == ref.size && saved.checksum == ref.checksum;
@@ -56,8 +57,8 @@ class Loader {
   Result<> skip_loaded(const PlannedPack& pack, Objects& objects);
   Result<> load_pieces(const PlannedPack& pack, const Objects& objects);
   Result<std::vector<Ref>> put(const Job& job, const PlannedPack& pack, const Objects& objects);
-  Result<> put_each(const Job& job, const PlannedPack& pack, const Objects& objects,
-                    std::span<const Bytes> bytes, std::span<Ref> refs);
+  Result<> put_some(const Job& job, const PlannedPack& pack, const Objects& objects,
+                    std::span<const Bytes> bytes, std::span<Ref> refs, Objects rest);
   Result<> name_producers(std::size_t shuffle);
   Result<> check_shuffle(std::size_t shuffle);
   Result<> check_own();
@@ -93,37 +94,39 @@ tl::unexpected<Error> Loader::incomplete() const {
               fmt::format("some of what has been loaded is lost or freed: {} again", remedy));
 }
 
-// Objects that ask for further copies get as many as the cluster has nodes for.
-Result<> Loader::put_each(const Job& job, const PlannedPack& pack, const Objects& objects,
-                          std::span<const Bytes> bytes, std::span<Ref> refs) {
-  std::map<std::uint64_t, std::vector<std::size_t>> unsaved;  // By their copies.
-  for (std::size_t i = 0; i < objects.size(); ++i)
-    unsaved[std::clamp<std::uint64_t>(pack.placing(objects[i]).copies, 1, nodes_.size())].push_back(
-        i);
-  for (auto& [copies, rest] : unsaved) {
-    std::optional<Error> error;
-    for (int tries = 0; !rest.empty(); ++tries) {
-      std::vector<Bytes> buffers;
-      std::vector<Address> homes;
-      for (const std::size_t i : rest) {
-        const Address& planned = pack.homes[objects[i]];
-        const std::optional<Address> home = overflow_.home_for(planned, bytes[objects[i]].size());
-        if (error && (!home || tries == kMostHomes || error->code != ErrorCode::kStoreFull))
-          return fail(*error);
-        buffers.push_back(bytes[objects[i]]);
-        homes.push_back(home.value_or(planned));
-      }
-      const auto made = client_.scatter(
-          buffers, homes,
-          {.wait = deadline_.left(), .copies = static_cast<std::uint32_t>(copies), .job = job});
-      const std::vector<std::size_t> tried = std::exchange(rest, {});
-      for (std::size_t i = 0; i < made.size(); ++i) {
-        refs[tried[i]] = made[i].value_or(Ref());
-        if (made[i]) continue;
-        rest.push_back(tried[i]);
+// `rest` are places in `objects`. They get as many of their further copies as there are nodes for,
+// so if one of those goes meanwhile, they are put again.
+Result<> Loader::put_some(const Job& job, const PlannedPack& pack, const Objects& objects,
+                          std::span<const Bytes> bytes, std::span<Ref> refs, Objects rest) {
+  const std::uint64_t wanted = pack.placing(objects[rest.front()]).copies;
+  std::optional<Error> error;
+  for (int tries = 0; !rest.empty(); ++tries) {
+    if (error && !(error->code == ErrorCode::kStoreFull && tries < kMostHomes) &&
+        !(error->code == ErrorCode::kNodeUnreachable && wanted > 1 && tries < kMostWithoutNode)) {
+      return fail(*error);
+    }
+    std::vector<Bytes> buffers;
+    std::vector<Address> homes;
+    for (const std::size_t i : rest) {
+      const Address& planned = pack.homes[objects[i]];
+      const std::optional<Address> home = overflow_.home_for(planned, bytes[objects[i]].size());
+      if (error && !home) return fail(*error);
+      buffers.push_back(bytes[objects[i]]);
+      homes.push_back(home.value_or(planned));
+    }
+    const auto copies = static_cast<std::uint32_t>(
+        std::clamp<std::uint64_t>(wanted, 1, shuffles::members_up(session_).size()));
+    const auto made =
+        client_.scatter(buffers, homes, {.wait = deadline_.left(), .copies = copies, .job = job});
+    const Objects tried = std::exchange(rest, {});
+    error.reset();
+    for (std::size_t i = 0; i < made.size(); ++i) {
+      refs[tried[i]] = made[i].value_or(Ref());
+      if (made[i]) continue;
+      rest.push_back(tried[i]);
+      if (made[i].error().code == ErrorCode::kStoreFull)
         overflow_.note_refusal(homes[i], buffers[i].size());
-        if (!error || error->code == ErrorCode::kStoreFull) error = made[i].error();
-      }
+      if (!error || error->code == ErrorCode::kStoreFull) error = made[i].error();
     }
   }
   return {};
@@ -145,7 +148,12 @@ Result<std::vector<Ref>> Loader::put(const Job& job, const PlannedPack& pack,
   }
   if (!rest.empty()) return damaged(name, "is too long");
   std::vector<Ref> refs(objects.size());
-  Result<> done = put_each(job, pack, objects, bytes, refs);
+  std::map<std::uint64_t, Objects> by_copies;
+  for (std::size_t i = 0; i < objects.size(); ++i)
+    by_copies[pack.placing(objects[i]).copies].push_back(i);
+  Result<> done;
+  for (auto next = by_copies.begin(); done && next != by_copies.end(); ++next)
+    done = put_some(job, pack, objects, bytes, refs, std::move(next->second));
   for (std::size_t i = 0; done && i < refs.size(); ++i) {
     if (!is_same(pack.saved->objects[objects[i]], refs[i])) done = damaged(name, "is damaged");
   }

@@ -2,8 +2,9 @@
 //
 //   NUMBER.pack
 //   tNUMBER.ATTEMPT.ticket, or .share for a part's, and then .revoked
-//   tNUMBER.ATTEMPT.CHECKSUM-manifest.spare
+//   tNUMBER.ATTEMPT.CHECKSUM-manifest.spare, and with .old to retire one that cannot be removed
 //   JOB-COUNT-PART-tNUMBER.ATTEMPT.part
+//   ATTEMPT.dropped, if that part's packs must not be used
 //
 // Release 3.0 understands those of packs, spares and records. Its own have no tickets in them.
 #include "client/archive/order.h"
@@ -22,6 +23,7 @@ using Kind = File::Kind;
 
 constexpr std::string_view kSpare = "manifest.spare";
 constexpr std::string_view kRevoked = ".revoked";
+constexpr const char* kRetired = ".old";
 // Of a spare with no ticket. It may be later than any other of its generation, and closes that.
 constexpr std::uint64_t kLastNumber = UINT64_MAX;
 
@@ -29,6 +31,10 @@ std::string prefix_of(Rank rank) { return SavedJob{.id = rank.generation}.prefix
 
 std::string text_of(const Ticket& ticket) {
   return fmt::format("t{:016x}.{:011x}", ticket.rank.number, ticket.attempt);
+}
+
+std::string name_of_drop(std::uint64_t generation, std::uint64_t attempt) {
+  return fmt::format("{}{:x}.dropped", prefix_of({generation}), attempt);
 }
 
 // Skips the character after it too.
@@ -84,13 +90,22 @@ void remove_with_packs(Place& place, const Files& files, const auto& is_doomed) 
 }
 
 // The parts' packs of its own generation stay, since a save that ranks higher may be using them.
-void remove_below(Place& place, const Files& files, const Ticket& top) {
-  remove_with_packs(place, files, [&](const File& file) {
+// Spares are retired before their packs go, even by a caller that has no right to remove files.
+Result<> remove_below(Place& place, const Files& files, const Ticket& top) {
+  const auto is_below = [&](const File& file) {
     const bool is_of_save = file.kind == Kind::kSpare || file.kind == Kind::kTicket;
     return file.ticket.rank.generation < top.rank.generation ||
            (is_of_save && !file.ticket.is_of_part && file.ticket < top &&
             top.rank.number != kLastNumber);
-  });
+  };
+  bool can_remove = true;
+  for (const File* spare : files.spares()) {
+    if (!is_below(*spare) || place.remove(std::span(&spare->name, 1))) continue;
+    can_remove = false;
+    if (Result<> retired = place.write(spare->name + kRetired, {}); !retired) return retired;
+  }
+  if (can_remove) remove_with_packs(place, files, is_below);
+  return {};
 }
 
 Result<SavedJob> decode_file(const Place& place, std::string_view name, Bytes bytes) {
@@ -140,12 +155,23 @@ bool Files::has(const std::string& name) const {
   return std::ranges::binary_search(files_, name, {}, &File::name);
 }
 
-const File* Files::highest_spare() const {
-  const File* top = nullptr;
+bool Files::can_use(const SavedJob& generation, const SavedPack& pack) const {
+  return has(generation.name_of(pack)) &&
+         !has(name_of_drop(generation.id, pack.number >> Ticket::kPackBits));
+}
+
+std::vector<const File*> Files::spares() const {
+  std::vector<const File*> spares;
   for (const File& file : files_) {
-    if (file.kind == Kind::kSpare && (top == nullptr || top->ticket < file.ticket)) top = &file;
+    if (file.kind == Kind::kSpare && !has(file.name + kRetired)) spares.push_back(&file);
   }
-  return top;
+  std::ranges::sort(spares, {}, &File::ticket);
+  return spares;
+}
+
+const File* Files::highest_spare() const {
+  const std::vector<const File*> all = spares();
+  return all.empty() ? nullptr : all.back();
 }
 
 // A spare with no ticket says nothing about when its job was listed.
@@ -186,10 +212,7 @@ Result<> settle(Place& place, std::string_view known, Bytes bytes) {
     const File* top = files->highest_spare();
     if (top == nullptr)
       return fail(ErrorCode::kSystem, place.url_of("") + " does not list the save's files");
-    if (top->name == written) {
-      remove_below(place, *files, top->ticket);
-      return {};
-    }
+    if (top->name == written) return remove_below(place, *files, top->ticket);
     Result<std::optional<Buffer>> read;
     if (top->name != known) {
       read = read_spare(place, *top, missing);
@@ -218,8 +241,34 @@ void reclaim(Place& place, const Ticket& own) {
     std::ignore = settle(place);
 }
 
-// The manifest is behind if a save was killed just before it wrote that, or just after a late
-// write.
+// It marks the packs, and then looks for a save that may have taken them up before. A part of
+// release 3.0 would heed no mark.
+void drop_recorded_packs(Place& place, const Ticket& own) {
+  const auto is_ours = [&](const File& it) {
+    return it.ticket.rank.generation == own.rank.generation;
+  };
+  const Files before = Files::at(place).value_or(Files());
+  Set<std::uint64_t> attempts;
+  for (const File& file : before.all()) {
+    if (file.kind != Kind::kRecord || !is_ours(file)) continue;
+    if (file.ticket.attempt == 0) return;
+    if (place.write(name_of_drop(own.rank.generation, file.ticket.attempt), {}))
+      attempts.insert(file.ticket.attempt);
+  }
+  const Files files = Files::at(place).value_or(Files());
+  std::vector<std::string> packs;
+  for (const File& file : files.all()) {
+    if (!is_ours(file) || file.ticket.attempt == own.attempt) continue;
+    if (file.kind == Kind::kSpare || (file.kind == Kind::kTicket && !file.ticket.is_of_part))
+      return;
+    if (file.kind == Kind::kPack && attempts.contains(file.ticket.attempt))
+      packs.push_back(file.name);
+  }
+  place.remove(packs);
+}
+
+// A manifest that has its spare is believed even beside a higher one. That is then either of a save
+// that has not succeeded, or was there before somebody copied this save over it.
 Result<SavedJob> read_latest_save(Place& place) {
   for (std::string missing;;) {
     const Result<std::optional<Buffer>> manifest = place.read(kManifestName);
@@ -234,10 +283,14 @@ Result<SavedJob> read_latest_save(Place& place) {
     // A reader may lack the right to list. The packs of an old manifest have been removed.
     if (!files)
       return files.error().code == ErrorCode::kInvalidArgument ? saved : fail(files.error());
+    const auto is_its_own = [&, checksum = checksum_of(**manifest)](const File* spare) {
+      return spare->checksum == checksum || spare->ticket.rank == Rank{saved->id, kLastNumber};
+    };
     const File* top = files->highest_spare();
-    if (top == nullptr || top->checksum == checksum_of(**manifest) ||
-        top->ticket.rank.generation < saved->id || top->ticket.rank == Rank{saved->id, kLastNumber})
+    if (top == nullptr || top->ticket.rank.generation < saved->id ||
+        std::ranges::any_of(files->spares(), is_its_own)) {
       return saved;
+    }
     const Result<std::optional<Buffer>> spare = read_spare(place, *top, missing);
     if (!spare) return fail(spare.error());
     if (*spare) return decode_file(place, top->name, **spare);

@@ -3,7 +3,8 @@
 // An attempt lists the place, writes a *ticket* that ranks above all that it has seen, and only
 // then lists its job. So whatever ranks as high as an attempt has listed the job since that attempt
 // began. A save commits by turning its ticket into a *spare*, which is a copy of its manifest. The
-// highest spare is the place's save, and the manifest follows it. See journal/saves.md.
+// manifest is then made a copy of the highest spare, and the others are retired. A manifest whose
+// spare is retired has been written late, and the highest counts instead. See journal/saves.md.
 //
 // The files of one save have one *generation* in their names, which is above the manifest's when
 // the attempt begins. So parts that begin between the same two commits can share their packs.
@@ -57,6 +58,9 @@ class Files {
 
   std::span<const File> all() const { return files_; }  // By name.
   bool has(const std::string& name) const;
+  // Whether a record's pack is there, and will stay for a save whose ticket is in this listing.
+  bool can_use(const SavedJob& generation, const SavedPack& pack) const;
+  std::vector<const File*> spares() const;  // From the lowest on, without the retired.
   const File* highest_spare() const;
   // Whether a save has committed that has listed its job since an attempt of that rank began.
   bool covers(Rank rank) const;
@@ -75,6 +79,11 @@ Result<> settle(Place& place, std::string_view known = {}, Bytes bytes = {});
 
 // For a full disk: removes what killed saves have left. `own` is the caller's.
 void reclaim(Place& place, const Ticket& own);
+
+// If that was not enough: removes the packs of the parts that have succeeded, whose objects may
+// have been freed long ago. Their records still count, and the last part writes what they then
+// lack.
+void drop_recorded_packs(Place& place, const Ticket& own);
 
 Result<SavedJob> read_latest_save(Place& place);
 

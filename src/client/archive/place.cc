@@ -103,8 +103,10 @@ class DirectoryPlace final : public Place {
     return fail(std::move(failure));
   }
 
-  void remove(std::span<const std::string> names) override {
-    for (const std::string& name : names) unlink(url_of(name).c_str());
+  bool remove(std::span<const std::string> names) override {
+    return std::ranges::count_if(names, [&](const std::string& name) {
+             return unlink(url_of(name).c_str()) != 0 && errno != ENOENT;
+           }) == 0;
   }
 
  private:
@@ -220,15 +222,16 @@ class BucketPlace final : public Place {
     });
   }
 
-  void remove(std::span<const std::string> names) override {
+  bool remove(std::span<const std::string> names) override {
     const Wait brief{.timeout = std::chrono::minutes(1) + names.size() * kTimeToRemove};
     Deadline deadline(brief);
-    if (names.empty()) return;
-    std::ignore = with_bucket(url_of(""), -1, deadline, [&](auto& bucket, const std::string& key) {
+    if (names.empty()) return true;
+    const auto work = [&](s3::Bucket& bucket, const std::string& key) {
       std::vector<std::string> keys;
       for (const std::string& name : names) keys.push_back(key + name);
       return bucket.remove(keys);
-    });
+    };
+    return with_bucket(url_of(""), -1, deadline, work).has_value();
   }
 
  private:

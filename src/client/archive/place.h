@@ -21,8 +21,8 @@ class Place {
   // The sorted names that begin with kFilePrefix. A ticket that is redeemed meanwhile is there
   // under at least one of its names. Gives kInvalidArgument if the caller may not list.
   virtual Result<std::vector<std::string>> list() = 0;
-  // As far as it can, even after the deadline.
-  virtual void remove(std::span<const std::string> names) = 0;
+  // As far as it can, even after the deadline. Tells whether all have gone.
+  virtual bool remove(std::span<const std::string> names) = 0;
 
   // Makes an empty file, which shows that its maker lives until the next is made or this ends.
   virtual Result<> write_ticket(std::string_view name) = 0;

@@ -42,7 +42,7 @@ class Saver {
   Result<> save_whole(Rank rank);
   Result<> begin(Rank rank, bool is_of_part);
   std::optional<std::string_view> part_in(const File& file) const;
-  Result<> use_records(const Files& files, std::optional<std::uint32_t> part);
+  Result<> use_records(std::optional<std::uint32_t> part);
   Result<> write_share(SavePart part);
   Result<> write_objects(std::span<const Ref> refs);
   Result<> write_pack(std::vector<SavedObject> objects, Bytes bytes);
@@ -95,8 +95,7 @@ Result<> Saver::begin(Rank rank, bool is_of_part) {
 Result<bool> Saver::save_part() {
   const Result<Files> files =
       begin(began_, true)
-          .and_then([&] { return Files::at(place_); })
-          .and_then([&](const Files& before) { return use_records(before, part_.number); })
+          .and_then([&] { return use_records(part_.number); })
           .and_then([&] { return write_share(part_); })
           .and_then([&] {
             return publish(ticket_.name_of_record(parts_, part_.number),
@@ -105,8 +104,8 @@ Result<bool> Saver::save_part() {
           .and_then([&] { return Files::at(place_); });
   if (!files) return fail(files.error());
   if (files->covers(began_)) return settle(place_).map([] { return true; });
-  const File* top = files->highest_spare();
-  const Rank covered = top != nullptr ? top->ticket.rank : Rank();
+  const std::vector<const File*> spares = files->spares();  // Only the lowest has surely succeeded.
+  const Rank covered = spares.empty() ? Rank() : spares.front()->ticket.rank;
   Set<std::string_view> parts;
   for (const File& file : files->all()) {
     const Rank rank = file.ticket.rank;
@@ -114,15 +113,14 @@ Result<bool> Saver::save_part() {
     if (part && (rank.generation == began_.generation || rank > covered)) parts.insert(*part);
   }
   if (parts.size() < part_.count) return false;
-  return use_records(*files, std::nullopt)
-      .and_then([&] { return save_whole(files->next_in(began_.generation)); })
-      .map([] { return true; });
+  return save_whole(files->next_in(began_.generation)).map([] { return true; });
 }
 
 Result<> Saver::save_whole(Rank rank) {
-  return begin(rank, false).and_then([&] { return write_all(); }).and_then([&] {
-    return commit();
-  });
+  return begin(rank, false)
+      .and_then([&] { return part_.count > 1 ? use_records(std::nullopt) : Result<>(); })
+      .and_then([&] { return write_all(); })
+      .and_then([&] { return commit(); });
 }
 
 // The part's number, if the file is a record of this job in as many parts.
@@ -134,9 +132,11 @@ std::optional<std::string_view> Saver::part_in(const File& file) const {
 }
 
 // What is damaged, has gone or is of another generation is written again.
-Result<> Saver::use_records(const Files& files, std::optional<std::uint32_t> part) {
+Result<> Saver::use_records(std::optional<std::uint32_t> part) {
+  const Result<Files> files = Files::at(place_);
+  if (!files) return fail(files.error());
   Set<std::uint64_t> used;
-  for (const File& file : files.all()) {
+  for (const File& file : files->all()) {
     const std::optional<std::string_view> number = part_in(file);
     if (!number || (part && *number != std::to_string(*part)) ||
         file.ticket.rank.generation != began_.generation) {
@@ -146,7 +146,7 @@ Result<> Saver::use_records(const Files& files, std::optional<std::uint32_t> par
     if (!bytes) return fail(bytes.error());
     SavedJob record = SavedJob::decode(bytes->value_or(Buffer())).value_or(SavedJob());
     for (SavedPack& pack : record.packs) {
-      if (files.has(name_of(pack)) && used.insert(pack.number).second)
+      if (files->can_use({.id = began_.generation}, pack) && used.insert(pack.number).second)
         packs_.push_back(std::move(pack));
     }
   }
@@ -211,7 +211,13 @@ Result<> Saver::write_pack(std::vector<SavedObject> objects, Bytes bytes) {
   if (objects.empty()) return {};
   packs_.push_back({ticket_.number_of_pack(unpublished_.size()), std::move(objects)});
   const std::string name = unpublished_.emplace_back(name_of(packs_.back()));
-  return with_room([&] { return place_.write(name, std::span(&bytes, 1)); });
+  const auto write = [&] { return place_.write(name, std::span(&bytes, 1)); };
+  if (Result<> written = with_room(write); written || !place_.is_full()) return written;
+  std::erase_if(packs_, [&](const SavedPack& pack) {
+    return pack.number >> Ticket::kPackBits != ticket_.attempt;
+  });
+  drop_recorded_packs(place_, ticket_);
+  return write();
 }
 
 Result<> Saver::write_all() {

@@ -29,6 +29,7 @@ def bucket(cluster, scratch, user_namespaces):
         ["PUT small damaged 1", "PUT partNumber=2 damaged 1"],
         ["POST . other-root 99"],
         ["POST uploadId lost 1", "POST uploadId gone 1", "PUT small lost 1"],
+        ["HEAD . denied 99", "POST uploadId lost 1", "POST uploadId gone 1", "PUT small lost 1"],
         ["POST uploadId unavailable 1", "POST uploadId blank 1"],
         ["GET list-type half 1", "PUT small aborted 1"],
         ["PUT . unconditional 99", "POST . unconditional 99"],

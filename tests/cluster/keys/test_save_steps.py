@@ -189,6 +189,22 @@ def test_saves_to_a_bucket_that_overlap_and_die_leave_the_latest(here, stepped, 
     overlap_at_random(Nights(here, stepped, URL, bucket), random.Random(seed), 50)
 
 
+def test_a_late_manifest_hides_no_save_where_nothing_may_be_deleted(here, stepped, bucket):
+    nights = Nights(here, stepped, URL, bucket)
+    bucket.fail("DELETE . denied 9999")
+    slow = nights.begin()
+    while not any(".spare" in it for it in bucket.requests()):
+        assert slow.take()
+    while sum("list-type" in it for it in bucket.requests()) < 3:
+        assert slow.take()
+    nights.save()
+    bucket.fail("DELETE . denied 9999")
+    while not any(it.startswith("PUT /lab/night/plasmid.manifest") for it in bucket.requests()):
+        assert slow.take()
+    slow.kill()
+    nights.check()
+
+
 def test_a_load_that_is_overtaken_by_a_save_at_any_step_gives_either(here, stepped, scratch):
     nights = Nights(here, stepped, scratch / "place")
     nights.save()
@@ -350,6 +366,20 @@ def test_no_killed_save_fills_the_disk(here, stepped, small_disk, parts):
         with here.load(small_disk) as loaded:
             assert here.keys(loaded).keys() == data.keys()
     assert steps > 8
+
+
+@pytest.mark.parametrize(
+    "parts", [[(0, 1)], [(0, 3), (1, 3), (2, 3)], [(2, 3)]], ids=["whole", "all", "last"]
+)
+def test_the_parts_of_a_save_that_never_ended_do_not_fill_the_disk(here, small_disk, parts):
+    job = here.job("cohort", copies=1)
+    for night, its_parts in enumerate([[(0, 1)], [(0, 3), (1, 3)], parts]):
+        here.free(here.refs(job))
+        data = {str(at): pattern(4 * night + at, 640 * KIB) for at in range(4)}
+        here.put_many(data.values(), job=job, keys=data)
+        for part in its_parts:
+            here.save(job, small_disk, part=part)
+    assert {key: here.get(ref) for key, ref in here.keys(here.load(small_disk)).items()} == data
 
 
 @pytest.mark.parametrize("fate", ["goes on", "is cancelled"])

@@ -277,6 +277,17 @@ def test_the_files_of_a_save_that_never_ended_go_with_a_later_one(here, job, scr
     assert sorted(path.suffix for path in scratch.iterdir()) == [".manifest", ".pack", ".spare"]
 
 
+def test_a_save_that_is_copied_over_others_is_the_one_that_loads(here, job, scratch):
+    for _ in range(3):
+        here.save(job, scratch / "archive")
+    for night in range(4):
+        here.put(b"ACGT", job=job, key=str(night))
+        here.save(job, scratch / str(night))
+        shutil.copytree(scratch / str(night), scratch / "archive", dirs_exist_ok=True)
+        with here.load(scratch / "archive") as loaded:
+            assert contents(here, loaded) == contents(here, job)
+
+
 def test_the_highest_spare_is_the_last_save_though_a_manifest_was_lost(here, job, scratch):
     for _ in range(2):
         here.save(job, scratch)

@@ -6,6 +6,7 @@ from pathlib import Path
 import pytest
 
 import plasmid
+from faults import TIMEOUT
 from support import KIB, MIB, pattern, wait_until
 
 DATA = {key: pattern(ord(key), 5 * MIB) for key in "abcd"}  # A pack each.
@@ -68,6 +69,16 @@ def test_a_load_gives_an_object_its_further_copies(start_cluster, here, scratch)
             key: len(store.locations(it)) for key, it in store.keys(store.load(scratch)).items()
         }
         assert found == {"1": 1, "2": 2, "3": most}
+
+
+def test_a_load_makes_do_with_fewer_copies_if_a_node_has_just_died(start_cluster, scratch):
+    cluster = start_cluster(3, timeout=TIMEOUT)
+    store = cluster.connect(0)
+    with store.job("cohort") as job:
+        store.put(b"index", job=job, key="index", copies=3)
+        store.save(job, scratch)
+    cluster.nodes[2].kill()
+    assert len(store.locations(store.lookup(store.load(scratch), "index"))) == 2
 
 
 def test_a_skewed_shuffle_loads_within_its_quota(start_cluster, scratch):
