@@ -10,7 +10,7 @@ A record of each put would be right, and would put the catalog on the path of 10
 
 ## The rules
 **The founder**
-- **W1.** It opens a share at the catalog before it gives out a number, and nobody hears of a new share before that. It closes the share once no number has been outstanding for `T`, or for 50 ms in a drain, and at once when that has succeeded. It closes nothing while the catalog is away.
+- **W1.** It opens a share at the catalog before it gives out a number, and nobody hears of a new share before that. It closes the share once no number has been outstanding for `T`, or for 50 ms in a drain, and at once when that has succeeded. It closes nothing while the catalog is away, unless [it stops](last-step-of-a-stop.md).
 - **W2.** It has one request open at a time, with the news of all its shares, and sends one a tick. Each raises its *term*, and names its *company*: the other incarnations that are up in its view. The catalog keeps each distinct company once.
 - **W3.** A holder that confirms a put's commit logs the numbers, until the founder says that they are published. It answers with its *fence*, the latest term for which it has answered a roll call. It is a *witness* if it is in the company and its fence is below the term.
 - **W4.** A put with `k` copies returns once it has `k - 1` witnesses, or the whole of a smaller company. That must hold for the confirmed company and for the one that is on its way. Otherwise the put returns once the catalog has its number, or once other members of the company have logged it: a witness needs no copy.

@@ -313,6 +313,9 @@ class Client {
   // Has this node drain and then stop, as SIGTERM does, and returns once that has begun. With
   // `all`, it discards all the cluster's data instead, and every node stops at once.
   [[nodiscard]] Result<> stop_node(bool all = false, const Wait& wait = {});
+  // Returns just before the node exits, with ObjectLost if objects may have ended with it. A node
+  // of release 3.0 answers at once.
+  [[nodiscard]] Result<> stop_node_and_wait(const Wait& wait = {});
 
   // The address that "HOST:PORT" stands for. A member's own name has that member's address. Any
   // other is looked up.

@@ -119,6 +119,11 @@ nb::tuple find_job(nb::handle store, const std::string& name) {
       unwrap(blocking({}, [&](const Wait& wait) { return client.find_job(name, wait); })));
 }
 
+void stop_node_and_wait(nb::handle store) {
+  Client& client = client_of(store);
+  unwrap(blocking({}, [&](const Wait& wait) { return client.stop_node_and_wait(wait); }));
+}
+
 // Not a field of plasmid.Job, whose pickles the release before must be able to load.
 nb::list jobs_without_drivers(nb::handle store) {
   Client& client = client_of(store);
@@ -183,6 +188,7 @@ void bind_jobs(nb::module_& module) {
   module.def("load_job", &load_job, "store"_a, "url"_a, "timeout"_a.none(), "part"_a);
   module.def("find_job", &find_job, "store"_a, "name"_a);
   module.def("jobs_without_drivers", &jobs_without_drivers, "store"_a);
+  module.def("stop_node_and_wait", &stop_node_and_wait, "store"_a);
   module.def("end_job", &end_job, "store"_a, "job"_a.none(), "timeout"_a.none());
 }
 

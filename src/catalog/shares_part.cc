@@ -118,6 +118,7 @@ bool SharesPart::on_request(const Call& call, const wire::Message& request) {
   const wire::Cases cases{
       [&](const wire::In<wire::Publish>& news) { return publish(call, news); },
       [&](const wire::In<wire::CloseShares>& result) { return close(call, result); },
+      [&](const wire::In<wire::Farewell>& word) { return farewell(call, word); },
       [&](const wire::In<wire::FreeNumbers>& frees) {
         if (!wire::are_valid(frees.items)) return false;
         const std::vector<OwnerId> foreign = free(frees.items);
@@ -126,7 +127,7 @@ bool SharesPart::on_request(const Call& call, const wire::Message& request) {
         return true;
       },
   };
-  using Changes = wire::Kinds<wire::Publish, wire::CloseShares, wire::FreeNumbers>;
+  using Changes = wire::Kinds<wire::Publish, wire::CloseShares, wire::Farewell, wire::FreeNumbers>;
   return Changes::include(request) ? Changes::dispatch(request, cases) : on_question(call, request);
 }
 
@@ -254,16 +255,47 @@ bool SharesPart::close(const Call& call, const wire::In<wire::CloseShares>& clos
       writer.missing = companies_.at(writer.company).lives;
       leave_company(std::exchange(writer.company, 0));
     }
-    std::erase_if(writer.missing, [&](std::uint64_t life) {
-      return std::ranges::binary_search(*contents->company, life) ||
-             std::ranges::binary_search(writer.excused, life);
-    });
-    writer.missing.shrink_to_fit();
+    strike_from_missing(writer, *contents->company);
+    strike_from_missing(writer, writer.excused);
     changed_.insert(writer.shares.begin(), writer.shares.end());
   }
   for (const OwnerId id : changed_) ask_for_recount(id);
   settle();
   host_.reply(call, wire::SharesNoted{});
+  return true;
+}
+
+void SharesPart::strike_from_missing(Writer& writer, std::span<const std::uint64_t> answered) {
+  Set<std::uint64_t> processes;
+  for (const std::uint64_t life : answered) processes.insert(process_of(life));
+  std::erase_if(writer.missing,
+                [&](std::uint64_t life) { return processes.contains(process_of(life)); });
+  writer.missing.shrink_to_fit();
+}
+
+// As a founder it closes its shares, and as a witness it answers every closer, past or to come.
+bool SharesPart::farewell(const Call& call, const wire::In<wire::Farewell>& farewell) {
+  if (!std::ranges::all_of(farewell.items, wire::is_of_objects, &wire::ShareRun::run)) return false;
+  host_.reply(call, wire::SharesNoted{});
+  if (!host_.has_in_history(farewell.seen)) return true;
+  save(farewell.items);
+  const auto is_leaver = [&](std::uint64_t life) {
+    return process_of(life) == farewell.incarnation;
+  };
+  for (auto& [incarnation, writer] : writers_) {
+    if (incarnation == farewell.incarnation) {
+      for (const OwnerId id : std::set(writer.shares)) set_open(id, shares_.at(id), false);
+    } else if (writer.closed_at != 0) {
+      if (std::erase_if(writer.missing, is_leaver) == 0) continue;
+      changed_.insert(writer.shares.begin(), writer.shares.end());
+    } else if (std::ranges::none_of(writer.excused, is_leaver)) {
+      writer.excused.insert(std::ranges::lower_bound(writer.excused, farewell.incarnation),
+                            farewell.incarnation);
+    }
+    changed_writers_.insert(incarnation);
+  }
+  for (const OwnerId id : changed_) ask_for_recount(id);
+  settle();
   return true;
 }
 

@@ -83,6 +83,8 @@ class SharesPart final : public Part {
   void report(const Call& call, const wire::ShareReport& report);
   void renew(const Call& call, const wire::Publish& publish, const Contents& contents);
   bool close(const Call& call, const wire::In<wire::CloseShares>& close);
+  bool farewell(const Call& call, const wire::In<wire::Farewell>& farewell);
+  void strike_from_missing(Writer& writer, std::span<const std::uint64_t> answered);
   void save(std::span<const wire::ShareRun> runs);
   // Returns the shares that are not this cluster's.
   std::vector<OwnerId> free(std::span<const wire::ShareRun> runs);
@@ -105,6 +107,7 @@ class SharesPart final : public Part {
   void tell_abandoned(const Call& call);
   void tell_companions(const Call& call, std::uint64_t life);
   void tell_totals(const Call& call);
+  std::uint64_t process_of(std::uint64_t incarnation) const;
   bool hears(std::uint64_t incarnation) const;
   bool may_hear(std::uint64_t incarnation) const;
   const Writer* closed_writer_of(const Share& share) const;

@@ -9,15 +9,19 @@
 
 namespace plasmid::catalog {
 
+// The view knows a process by a lower incarnation each time that it rejoins after a removal.
+std::uint64_t SharesPart::process_of(std::uint64_t incarnation) const {
+  const auto& lives = host_.members().lives();
+  const auto next = lives.lower_bound(incarnation);
+  return next != lives.end() && next->second.in_view() <= incarnation ? next->first : incarnation;
+}
+
 // A node that runs speaks at least twice in a timeout. It may be named as the view knows it.
 bool SharesPart::hears(std::uint64_t incarnation) const {
   constexpr Ticks kSilentAfter = 12;
-  const auto& lives = host_.members().lives();
-  if (const auto next = lives.lower_bound(incarnation);
-      next != lives.end() && next->second.in_view() <= incarnation) {
-    if (next->second.has_ended()) return false;
-    incarnation = next->first;
-  }
+  incarnation = process_of(incarnation);
+  const MembersPart::Life* life = host_.members().find(incarnation);
+  if (life != nullptr && life->has_ended()) return false;
   const SessionId* session = host_.session_of(incarnation);
   return session != nullptr && host_.now() - host_.heard_at(*session) <
                                    ticks_length(host_.options().timeout, kSilentAfter);

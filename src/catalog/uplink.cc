@@ -108,7 +108,7 @@ Time Uplink::connect_at() const {
 
 Time Uplink::ping_at() const {
   if (!is_connected()) return kNever;
-  return pinged_at_ + length_of(impatient_.empty() ? kIdlePing : kBriefly);
+  return pinged_at_ + length_of(impatient_.empty() && !context_.draining ? kIdlePing : kBriefly);
 }
 
 Time Uplink::hang_up_at() const {

@@ -177,6 +177,14 @@ Result<> Client::stop_node(bool all, const Wait& wait) {
   return call.wait_for<wire::Done>(deadline, 0).map([](auto /*none*/) {});
 }
 
+Result<> Client::stop_node_and_wait(const Wait& wait) {
+  const auto session = state_->session(wait);
+  Deadline deadline(wait);
+  Call call(*session);
+  call.send(wire::Stop{.is_for_all = 0, .awaits_end = 1});
+  return call.wait_for<wire::Done>(deadline, 0).map([](auto /*none*/) {});
+}
+
 Result<Address> Client::address_of(std::string_view name, const Wait& wait) const {
   const Time began = os::now();
   const auto session = state_->session(wait);

@@ -234,6 +234,8 @@ void Core::on_new_roster() {
 }
 
 void Core::on_reset(PeerId link, Cause cause) {
+  if (on_dial_failed && !is_catalog_link(link) && !is_dialed_by_peer(link))
+    on_dial_failed(transfer_.peers().address(peer_at(link)), cause);
   if (is_view_link(link)) return transfer_.roster().on_reset(link, cause);
   if (is_catalog_link(link)) return uplink_->on_reset(link, cause);
   ++work_done_;
@@ -245,6 +247,8 @@ void Core::on_reset(PeerId link, Cause cause) {
   if (layer_) layer_->on_reset(transfer_.peers().address(link), cause);
   tell_owners_of(link, &OwnerPort::on_link_lost);
 }
+
+bool Core::settle_records(bool is_due) { return jobs_->will().settle(is_due); }
 
 void Core::tell_owners_of(PeerId holder, void (OwnerPort::*tell)(PeerId)) {
   const Set<OwnerId>* owners = find_in(tools_.owners_by_holder, holder);

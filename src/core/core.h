@@ -121,7 +121,12 @@ class Core {
 
   // The link broke (kReset), or a dial failed. Only kRefused proves that no node was listening.
   void on_reset(PeerId link, Cause cause);
+  std::function<void(const Address& node, Cause cause)> on_dial_failed;  // Is told too, if set.
   void on_dial(PeerId link) { transfer_.detector().on_dial(link); }
+
+  // For the last step of a Departure. See Context::closing, and jobs::Will.
+  void set_closing(bool is_closing) { context_.closing = is_closing; }
+  bool settle_records(bool is_due);
 
   // Replaces Settings::roster. REQUIRES: Settings::has_fixed_roster
   void set_roster(const std::vector<Address>& roster);

@@ -149,6 +149,7 @@ void NumbersCall::review() {
   const wire::JobInfo* job = jobs_.ledger().living(ask_.job);
   if (asked_) return;
   if (job == nullptr) return fail_as_ended();
+  if (jobs_.will().is_closed()) return fail(worker_.refusal_at_stop());
   if (!cluster_.tools.heap.take(ask_.count * sizeof(Record), HeapBudget::Use::kSaving)) {
     ++context_.errors.refusals_for_room;
     return fail(no_heap(cluster_.tools));

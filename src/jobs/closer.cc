@@ -154,14 +154,14 @@ const wire::WriteTerm* WitnessLog::term_of(OwnerId share) const {
 
 std::uint64_t WitnessLog::add(const wire::In<wire::Commit>& commit) {
   Log* log = find_in(logs_, commit.share);
-  if (log == nullptr) return UINT64_MAX;
+  if (log == nullptr || is_sealed_) return UINT64_MAX;
   log->numbers.insert(log->numbers.end(), commit.items.begin(), commit.items.end());
   return founders_.at(log->latest.founder).fence;
 }
 
 bool WitnessLog::add(const ObjectId& object) {
   Log* log = find_in(logs_, object.owner);
-  if (log == nullptr) return false;
+  if (log == nullptr || is_sealed_) return false;
   Founder& founder = founders_.at(log->latest.founder);
   if (founder.fence >= log->latest.term) return false;
   founder.is_unchanged = false;
@@ -195,6 +195,13 @@ std::vector<wire::ShareRun> WitnessLog::fence(std::span<const wire::Writer> writ
     }
   }
   return runs;
+}
+
+std::vector<wire::ShareRun> WitnessLog::seal() {
+  is_sealed_ = true;
+  std::vector<wire::Writer> all;
+  for (const std::uint64_t founder : std::views::keys(founders_)) all.push_back({founder, 0});
+  return fence(all);
 }
 
 void WitnessLog::follow_drain() {

@@ -67,6 +67,8 @@ class WitnessLog {
   // A node that drains answers in advance, since a writer may have died unnoticed.
   void follow_drain();
   bool is_handed_on() const { return !leaving_; }
+  // Gives all that it has logged, and witnesses no put from then on.
+  std::vector<wire::ShareRun> seal();
   void on_ask(PeerId from, const wire::In<wire::AskWitnessed>& ask);
   bool empty() const { return founders_.empty(); }
   void forget(OwnerId share);
@@ -89,6 +91,7 @@ class WitnessLog {
 
   Cluster& cluster_;
   bool is_draining_ = false;
+  bool is_sealed_ = false;
   catalog::Pending leaving_;
   std::map<std::uint64_t, Founder> founders_;
   Map<OwnerId, Log> logs_;

@@ -60,6 +60,14 @@ class FreeWriter final : public BatchQueue {
   void add(OwnerId share, std::span<const NumberSet::Run> runs) {
     for (const NumberSet::Run& run : runs) next_[share].add(run);
   }
+  // As requests.
+  void append_unrecorded(Buffer& out) const {
+    std::vector<wire::ShareRun> runs = open_;
+    for (const auto& [share, numbers] : next_) {
+      for (const NumberSet::Run& run : numbers.runs()) runs.push_back({share, run});
+    }
+    for_each_part(runs, wire::kMostShareRuns, [&](auto some) { wire::append(out, M{}, some); });
+  }
   // For the waiters of the batch that is done.
   bool was_foreign(OwnerId share) const { return foreign_.contains(share); }
 

@@ -36,6 +36,10 @@ class Frees final : private catalog::Follower {
   // The same as to_check().add(), but at most twice in a timeout.
   void check_now_and_then(Share& share);
   bool has_unrecorded() const;
+  void append_unrecorded(Buffer& out) const {
+    to_record_.append_unrecorded(out);
+    to_announce_.append_unrecorded(out);
+  }
 
   // For as long as this node is its steward.
   void follow(const Share& share);

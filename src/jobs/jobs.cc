@@ -202,6 +202,8 @@ bool Jobs::on_job_message(PeerId from, const wire::Message& message) {
       [&](const wire::In<wire::AskWitnessed>& ask) { witness_log_.on_ask(from, ask); },
       [&](const wire::In<wire::Witnessed>& witnessed) { closer_.on_witnessed(from, witnessed); },
       [&](const wire::In<wire::Inherit>& inherit) { on_inherit(inherit.items); },
+      [&](const wire::In<wire::Bequest>& part) { will_.on_bequest(from, part); },
+      [&](const wire::BequestTaken& taken) { will_.on_taken(from, taken); },
       [&](const wire::Committed& committed) {
         const auto steward = stewards_.find(committed.share);
         if (steward != stewards_.end()) steward->second->commits().on_committed(from, committed);
@@ -398,10 +400,14 @@ void Jobs::flush() {
   beats_.run_if(!calls_.empty(), now);
   rounds_.run_if(ledger_.has_living() || !witness_log_.empty() || !cluster_.shares.all().empty(),
                  now);
-  cluster_.shares.set_records_handed_on((!ledger_.has_unrecorded() && !frees_.has_unrecorded() &&
-                                         publisher_.is_handed_on() &&
-                                         witness_log_.is_handed_on()) ||
-                                        cluster_.catalog.away_since() != kNever);
+  cluster_.shares.set_records_handed_on(has_recorded_all() || will_.is_taken() ||
+                                        cluster_.catalog.is_given_up());
+}
+
+bool Jobs::has_recorded_all() const {
+  return !ledger_.has_unrecorded() && !frees_.has_unrecorded() && publisher_.is_handed_on() &&
+         (witness_log_.is_handed_on() || !cluster_.roster.membership().has_joined()) &&
+         !will_.is_executing();
 }
 
 bool Jobs::is_flushed() const {

@@ -18,6 +18,7 @@
 #include "jobs/seeks.h"
 #include "jobs/turns.h"
 #include "jobs/uses.h"
+#include "jobs/will.h"
 
 namespace plasmid {
 class Core;
@@ -37,6 +38,7 @@ class Jobs {
   Closer& closer() { return closer_; }
   WitnessLog& witness_log() { return witness_log_; }
   Forwarder& forwarder() { return forwarder_; }
+  Will& will() { return will_; }
   Uses& uses() { return uses_; }
   std::map<wire::Tag, Call*>& calls() { return calls_; }
 
@@ -68,6 +70,8 @@ class Jobs {
   bool has_unreported(OwnerId share) const {
     return cluster_.shares.has_changed() || reports_.is_busy(share);
   }
+  // The catalog has all that this node has to tell it, apart from open puts.
+  bool has_recorded_all() const;
   // Of the standing job, in this node's directories.
   std::uint64_t detached_objects() const;
 
@@ -128,6 +132,7 @@ class Jobs {
   Closer closer_{cluster_};
   WitnessLog witness_log_{cluster_};
   Forwarder forwarder_{cluster_, witness_log_, reports_};
+  Will will_{cluster_, *this};
   StewardAgenda agenda_;
   Stewards stewards_;
   Turns turns_{cluster_, stewards_, [this](Share& share) { steward_for(share); },

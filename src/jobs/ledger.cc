@@ -195,8 +195,15 @@ std::vector<PeerId> Ledger::watchers_in(const catalog::Reply& reply) {
   return nodes;
 }
 
+void Ledger::append_unrecorded(Buffer& out) const {
+  std::vector ids(unended_.begin(), unended_.end());
+  if (ending_) ids.insert(ids.end(), being_ended_.begin(), being_ended_.end());
+  for_each_part(ids, wire::kMostJobsAtOnce,
+                [&](auto some) { wire::append(out, wire::RecordEnds{}, some); });
+}
+
 void Ledger::record_ends() {
-  const std::vector<JobId> ids = take_some(unended_);
+  const std::vector<JobId> ids = being_ended_ = take_some(unended_);
   ending_ = cluster_.catalog.ask(wire::RecordEnds{}, ids, catalog::Patience::kForever,
                                  [this, ids](const catalog::Reply& reply) {
                                    if (reply.failure) return;

@@ -45,6 +45,7 @@ class Ledger final : private catalog::Follower {
   void end_later(JobId id) { unended_.insert(id); }
   void end_jobs_of(OwnerId creator);
   bool has_unrecorded() const { return !unended_.empty() || ending_; }
+  void append_unrecorded(Buffer& out) const;
   // The nodes that may know of the jobs in a reply to RecordEnds.
   std::vector<PeerId> watchers_in(const catalog::Reply& reply);
 
@@ -100,6 +101,7 @@ class Ledger final : private catalog::Follower {
   std::vector<OwnerId> ended_shares_;
   std::set<JobId> unended_;
   catalog::Pending ending_;
+  std::vector<JobId> being_ended_;  // By that request.
   std::uint64_t announcements_ = 0;
   bool has_missed_announcements_ = false;
 };

@@ -135,6 +135,16 @@ wire::WriteTerm Publisher::term_of(OwnerId share) {
   return {share, cluster_.context.settings.incarnation, term_, first};
 }
 
+std::vector<wire::ShareRun> Publisher::unpublished() {
+  std::vector<wire::ShareRun> runs;
+  for (auto* all : {&news_, &sent_}) {
+    for (auto& [id, news] : *all) {
+      for (const NumberSet::Run& run : news.all_saved().runs()) runs.push_back({id, run});
+    }
+  }
+  return runs;
+}
+
 // What a put changes is sent when it is over.
 void Publisher::report(const Share& share, const wire::ShareCounts& counts, NumberSet found) {
   if (Own* own = find_stable(own_, share.id)) {
@@ -230,8 +240,8 @@ void Publisher::flush() {
   if (usages_due_ == kNever && cluster_.shares.usages().has_changed())
     usages_due_ = context.now + (kPeriodsForUsage * period());
   if (has_new_view_ && unclosed_ > 0) follow_view();
-  has_drained_ =
-      context.draining && (has_drained_ || cluster_.tools.transfer.drain().has_succeeded());
+  has_drained_ = context.draining && (has_drained_ || jobs_.will().is_closed() ||
+                                      cluster_.tools.transfer.drain().has_succeeded());
   if (deadline() > context.now) return;
   paced_until_ =
       std::clamp(paced_until_, context.now, context.now + (kBurstOfPublications * period())) +

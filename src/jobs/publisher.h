@@ -71,8 +71,11 @@ class Publisher final : public OpenPuts::Founder, public catalog::Follower {
   void wait(Waiter& waiter) { enlist(waiters_, waiter); }
   bool has_published(std::uint64_t ticket) const { return whole_term_ >= ticket; }
   bool has_news() const;
-  // A node that stops need not wait for it. It never waits for a catalog that is away.
-  bool is_handed_on() const { return is_away() || (idle_.empty() && !has_news_of_shares()); }
+  // The catalog has all but the open puts, so a drain need not wait for it.
+  bool is_handed_on() const { return idle_.empty() && !has_news_of_shares(); }
+  bool has_closed_all() const { return unclosed_ == 0; }
+  // The numbers that are saved, and that the catalog has not confirmed.
+  std::vector<wire::ShareRun> unpublished();
 
   void on_catalog_connected() override { cluster_.shares.usages().mark_all_changed(); }
   void on_catalog_notice(const wire::Message& notice) override;

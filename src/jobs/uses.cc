@@ -5,6 +5,8 @@ namespace plasmid::jobs {
 Request::Uses Uses::on_request(OwnerId worker, const wire::Message& message) {
   constexpr std::size_t kMostLearnt = 4096;  // Refs may be made up.
   Request::Uses uses;
+  uses.may_confirm =
+      wire::Kinds<wire::Put, wire::Seal, wire::Adopt, wire::Replicate>::include(message);
   ++requests_;
   const auto note = [&](std::span<const Ref> refs) {
     OwnerId last{};

@@ -44,6 +44,21 @@ void log_outcome(const Departure& departure, Transfer& transfer) {
 
 }  // namespace
 
+Result<> outcome_of(const Departure& departure, Transfer& transfer) {
+  const std::uint64_t last_copies = transfer.drain().last_copies().count;
+  if (departure.outcome() && !departure.may_lose_objects()) return {};
+  std::string why = "its drain was not confirmed";
+  if (!departure.outcome()) {
+    why = "it was interrupted before its drain was over";
+  } else if (last_copies > 0) {
+    why = fmt::format("it had the last copies of {} objects ({})", last_copies,
+                      why_last_copies_stay(transfer));
+  } else if (departure.owners_here() > 0) {
+    why = fmt::format("{} of its workers owned objects or did not answer", departure.owners_here());
+  }
+  return fail(ErrorCode::kObjectLost, "the node has stopped, and objects may be lost: " + why);
+}
+
 void DepartureLog::note(const Departure& departure, Core& core) {
   if (departure.outcome()) return log_outcome(departure, core.transfer());
   const Time now = core.context().now;

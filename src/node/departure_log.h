@@ -5,6 +5,9 @@
 
 namespace plasmid {
 
+// For whoever has asked the node to stop. An error if something may be lost.
+Result<> outcome_of(const Departure& departure, Transfer& transfer);
+
 class DepartureLog {
  public:
   // After each flush of the Departure, up to the one that gives it an outcome.

@@ -4,6 +4,7 @@
 
 #include <csignal>
 #include <cstdlib>
+#include <map>
 #include <system_error>
 
 #include "catalog/enrolment.h"
@@ -110,6 +111,7 @@ class Node final : private IoThreads::Host,
   bool has_blocking_job() { return (disk_ && disk_->is_busy()) || reloader_.is_busy(); }
   void stop() {
     const std::lock_guard lock(threads_.core_lock());
+    tell_outcome();
     workers_.flush(os::now());
     dataset_files_.close();
     workers_.stop();
@@ -122,14 +124,24 @@ class Node final : private IoThreads::Host,
     const os::Signal signal = os::take_signal(signals_.get());
     if (is_slurm_task_ && signal.is_from_parent) return;
     if (signal.number != SIGTERM) return threads_.stop();
-    begin_departure();
+    begin_departure(Departure::Reason::kSignal);
   }
 
-  void begin_departure() {
-    if (departure_) return;
-    log::info("draining", "the node saves its objects on others, and then stops");
+  // A reason that allows more takes over from an earlier one.
+  void begin_departure(Departure::Reason reason) {
+    if (departure_ && (departure_->reason() <= reason || departure_->outcome())) return;
+    if (!departure_) log::info("draining", "the node saves its objects on others, and then stops");
     os::notify_supervisor("STOPPING=1");
-    departure_.emplace(core_, drain_time_.value_or(Departure::kUsualTime), drain_time_.has_value());
+    departure_.emplace(core_, drain_time_.value_or(Departure::kUsualTime), drain_time_.has_value(),
+                       reason);
+    for (const auto& [worker, reply] : awaiting_end_) departure_->excuse(worker);
+  }
+
+  void tell_outcome() {
+    if (awaiting_end_.empty()) return;
+    const Result<> outcome =
+        has_cluster_ended() ? Result<>() : outcome_of(*departure_, core_.transfer());
+    for (const auto& [worker, reply] : std::exchange(awaiting_end_, {})) reply(outcome);
   }
 
   void depart(Departure& departure) {
@@ -156,7 +168,8 @@ class Node final : private IoThreads::Host,
     admittance_.flush(now, network_.was_dialed());
     if (has_cluster_ended() && on_ended_) std::exchange(on_ended_, {})({});
     if (admittance_.refusal() || has_cluster_ended()) return threads_.stop();
-    if (admittance_.has_lost_name() && !core_.is_in_use()) begin_departure();
+    if (admittance_.has_lost_name() && !core_.is_in_use())
+      begin_departure(Departure::Reason::kDisplaced);
     if (!is_identified_ && core_.membership().has_joined()) {
       is_identified_ = true;
       status_.set_cluster(core_.catalog().cluster());
@@ -191,10 +204,13 @@ class Node final : private IoThreads::Host,
     });
   }
 
-  void stop(bool is_for_all, WorkerServer::Reply reply) override {
-    if (!is_for_all) {
-      begin_departure();
-      return reply({});
+  void stop(OwnerId worker, const wire::Stop& stop, WorkerServer::Reply reply) override {
+    if (stop.is_for_all == 0) {
+      begin_departure(Departure::Reason::kRequest);
+      if (stop.awaits_end == 0) return reply({});
+      departure_->excuse(worker);
+      awaiting_end_[worker] = std::move(reply);
+      return;
     }
     if (ending_) return reply(fail(ErrorCode::kTimeout, "another `plasmid stop --all` is waiting"));
     on_ended_ = std::move(reply);
@@ -295,6 +311,7 @@ class Node final : private IoThreads::Host,
   datasets::Datasets datasets_;
   catalog::Pending ending_;  // For `plasmid stop --all`.
   WorkerServer::Reply on_ended_;
+  std::map<OwnerId, WorkerServer::Reply> awaiting_end_;
   std::optional<Departure> departure_;
   DepartureLog departure_log_;
   CopiesLog copies_log_;

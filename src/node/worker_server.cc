@@ -223,7 +223,7 @@ bool WorkerServer::Connection::on_message(const wire::Message& message) {
   if (removal)
     server.host_.remove(removal->node, removal->is_forced != 0, server.reply_to(id, removal->tag));
   const auto stop = message.as<wire::Stop>();
-  if (stop) server.host_.stop(stop->is_for_all != 0, server.reply_to(id, stop->tag));
+  if (stop) server.host_.stop(id, *stop, server.reply_to(id, stop->tag));
   const auto fork = message.as<wire::Forking>();
   if (fork) server.note_fork(*this);
   return ask || removal || stop || fork || server.core_.on_worker_message(id, message);

@@ -40,7 +40,7 @@ class WorkerServer final : public WorkerLinks {
     virtual bool prepare_for_worker() = 0;
     // In these two, `reply` is called at once, or as an event of the node.
     virtual void remove(const Address& node, bool is_forced, Reply reply) = 0;
-    virtual void stop(bool is_for_all, Reply reply) = 0;
+    virtual void stop(OwnerId worker, const wire::Stop& stop, Reply reply) = 0;
 
    protected:
     ~Host() = default;

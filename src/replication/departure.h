@@ -4,6 +4,9 @@
 // It waits for busy workers, and for further copies, only for a while. It stays for as long as it
 // has last copies, unless it was given a deadline, or no node is left to take them.
 //
+// In its last step it takes no more puts or copies, so that its shares close and its last look at
+// its copies is complete.
+//
 // Its owner calls flush() ahead of the Core's, and stops the node once there is an outcome.
 #pragma once
 
@@ -26,8 +29,18 @@ class Departure {
     kOutOfTime,
   };
 
+  enum class Reason : std::uint8_t {
+    kSignal,     // Only signals can add up to a stop of the whole cluster.
+    kRequest,    // As by `plasmid stop`.
+    kDisplaced,  // Nobody has asked for it, so it never leaves a last copy behind.
+  };
+
   // `is_firm`: it leaves after `within` even if it has last copies.
-  Departure(Core& core, Duration within, bool is_firm);
+  Departure(Core& core, Duration within, bool is_firm, Reason reason = Reason::kSignal);
+
+  Reason reason() const { return reason_; }
+  // That worker only waits for the outcome.
+  void excuse(OwnerId worker) { std::erase(workers_at_signal_, excused_.emplace_back(worker)); }
 
   void flush();
   Time deadline() const { return outcome_ ? kNever : poll_at_; }
@@ -59,14 +72,21 @@ class Departure {
   bool was_lately_up(const membership::Member& member) const;
   std::vector<membership::Member> may_have_restarted() const;
   void look_among_the_gone();
+  Duration pause_between_looks() const;
   bool add_new_copies(Time& last_look);
+  void follow_last_step(bool is_safe);
+  bool take_last_step();
   bool has_busy_workers() const;
   bool count_owners_here();
 
   Core& core_;
   const Time began_;
   const Time ends_at_;
+  const Duration for_last_step_;
   const bool is_firm_;
+  const Reason reason_;
+  Time last_step_at_ = kNever;
+  std::vector<OwnerId> excused_;
   Time poll_at_;
   Time looked_at_ = Time::min();  // These two are for new copies.
   Time looked_before_leaving_at_ = Time::min();

@@ -53,6 +53,7 @@ class Request {
   struct Uses {
     JobId job{};
     std::vector<OwnerId> shares{};
+    bool may_confirm = false;  // Its answer may confirm a put.
   } uses;
 
   // The reason to reject the request instead of starting it, if there is one.

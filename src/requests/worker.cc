@@ -52,6 +52,14 @@ bool Worker::take_heap_or_refuse(const wire::Message& request, wire::Tag tag, st
   using Refusable =
       wire::Kinds<wire::Allocate, wire::Scatter, wire::Verify, wire::Get, wire::GetRange,
                   wire::ClaimRanges, wire::Stream, wire::Push, wire::Adopt>;
+  const bool is_late_put =
+      request.kind == wire::Replicate::kKind && tools_.jobs->will().is_closed();
+  if (is_late_put || (tools_.context.closing && Refusable::include(request))) {
+    const Error error = refusal_at_stop();
+    wire::append(outbox(), wire::Rejected{tag, static_cast<std::uint32_t>(error.code)},
+                 error.message);
+    return false;
+  }
   if (!Refusable::include(request)) return true;
   // Two gathers must not each hold the heap that the other needs for its objects and their views.
   const std::uint64_t rivals =
@@ -289,7 +297,8 @@ bool Worker::on_seal(const wire::In<wire::Seal>& seal) {
 bool Worker::refuse_if_draining(wire::Tag tag, std::span<const Ref> refs) {
   const Context& context = tools_.context;
   const auto can_be_passed_on = [&](const Ref& ref) {
-    return ref.is_of_job() && ref.id.owner == refs.front().id.owner;
+    return ref.is_of_job() && ref.id.owner == refs.front().id.owner &&
+           !tools_.jobs->will().is_closed();
   };
   if (!context.draining || std::ranges::all_of(refs, can_be_passed_on)) return false;
   const Failure refused{ErrorCode::kNodeUnreachable, Cause::kDraining, context.settings.self};
@@ -380,6 +389,21 @@ void Worker::on_answered(wire::Tag tag) {
   answered_.push_back(std::move(requests_.at(tag)));
   requests_.erase(tag);
   if (process_ == 0 && requests_.empty()) requests_ = decltype(requests_)();  // Stewards are many.
+}
+
+Error Worker::refusal_at_stop() const {
+  return not_sent({ErrorCode::kNodeUnreachable, Cause::kDraining, tools_.context.settings.self});
+}
+
+// Drafts stay, since the worker may be writing to their memory. Their seals are refused.
+void Worker::give_up_puts() {
+  if (open_puts_.empty()) return;
+  std::vector<Request*> puts;
+  for (const auto& [tag, request] : requests_) {
+    if (request->uses.may_confirm) puts.push_back(request.get());
+  }
+  for (Request* put : puts) put->reject(refusal_at_stop());
+  open_puts_.abandon_all();
 }
 
 void Worker::end_owner() {

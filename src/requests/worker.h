@@ -112,6 +112,9 @@ class Worker {
 
   // Answers a call that makes new primaries. False if it has not.
   bool refuse_if_draining(wire::Tag tag, std::span<const Ref> refs);
+  // The node is about to exit. None of this worker's open puts into jobs will be confirmed.
+  void give_up_puts();
+  Error refusal_at_stop() const;
   // Answers a call whose objects have this node as their home. False for a breach of the protocol.
   bool save_here(wire::Tag tag, std::span<const Ref> refs, std::span<const Pin> copies,
                  wire::Tag scatter = 0);

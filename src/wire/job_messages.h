@@ -196,6 +196,6 @@ struct AskCommit {
 
 using JobPeerKinds = Kinds<Describe, Ended, TellFrees, Recorded, RollCall, Holdings, HoldingsNoted,
                            AskRefs, RefPage, Seek, WriteTerm, Forwarded, Commit, Committed,
-                           AskCommit, AskWitnessed, Witnessed, Inherit>;
+                           AskCommit, AskWitnessed, Witnessed, Inherit, Bequest, BequestTaken>;
 
 }  // namespace plasmid::wire

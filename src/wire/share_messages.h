@@ -249,7 +249,32 @@ struct AskJobTotals {
   static constexpr std::uint32_t kKind = 471;
 };
 
+// From a member, for a node that has stopped while the catalog was away. That incarnation has
+// confirmed and witnessed no put since. Items: all that it had saved or witnessed, and not seen
+// published. Answered by SharesNoted.
+struct Farewell {
+  static constexpr std::uint32_t kKind = 801;
+  using Item = ShareRun;
+  std::uint64_t incarnation;
+  CatalogPosition seen;  // A catalog that lacks this does nothing.
+};
+
 // The rest is between nodes.
+
+// Items: from `first` on, the bytes of the requests that the stopping sender could not make to the
+// catalog. The receiver makes them. The last part is answered by BequestTaken.
+struct Bequest {
+  static constexpr std::uint32_t kKind = 802;
+  using Item = std::byte;
+  Tag tag;
+  std::uint64_t first;
+  std::uint64_t total;
+};
+
+struct BequestTaken {
+  static constexpr std::uint32_t kKind = 803;
+  Tag tag;
+};
 
 // A closer's roll call: "Witness no more of these writers' puts in these terms." Answered by any
 // number of Witnessed.

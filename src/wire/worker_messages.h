@@ -408,8 +408,10 @@ struct Remove {
 // `plasmid stop`. It is answered like a Remove.
 struct Stop {
   static constexpr std::uint32_t kKind = 420;
+  static constexpr std::size_t kFirstSize = 16;
   Tag tag;
   std::uint64_t is_for_all;
+  std::uint64_t awaits_end = 0;  // Not zero: the answer is the outcome, just before the node exits.
 };
 
 // Items: JSON.

@@ -2,6 +2,10 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
+#include <functional>
+#include <ranges>
+
 #include "node/log.h"
 
 namespace plasmid {
@@ -11,6 +15,7 @@ namespace {
 // catalog. It is half of the least time for which a worker waits for its node's first answer.
 constexpr Duration kLongestWaitToJoin = std::chrono::seconds(5);
 constexpr Ticks kCallEvery = 3;
+constexpr std::size_t kAbsentDialed = 32;
 
 // It lasts until somebody changes an option.
 bool is_mismatch(Cause cause) {
@@ -30,9 +35,13 @@ void Admittance::flush(Time now, bool was_dialed) {
   const membership::Membership& membership = core_.membership();
   const Obstacle obstacle = core_.enrolment().obstacle();
   if (std::exchange(obstacle_, obstacle) != obstacle) log_obstacle(obstacle);
+  if (!core_.on_dial_failed)
+    core_.on_dial_failed = std::bind_front(&Admittance::on_dial_failed, this);
   if (!membership.has_joined()) return await_verdict(now);
-  if (!std::exchange(has_joined_, true))
+  if (!has_joined_)
     ready_by_ = now + ticks_length(std::min(timeout_, kLongestWaitToJoin), kAskAfter);
+  look_for_refusals(now);
+  has_joined_ = true;
   is_ready_ = is_ready_ || membership.has_tried_subjects() || now >= ready_by_;
   const bool is_displaced = membership.is_displaced() || obstacle == Obstacle::kTaken;
   is_displaced ? give_way(now) : watch_name(now, was_dialed);
@@ -61,7 +70,10 @@ void Admittance::await_verdict(Time now) {
 }
 
 bool Admittance::take_join() {
-  if (!has_joined_ || std::exchange(has_told_join_, true)) return false;
+  if (!has_joined_ || redial_at_ != kNever || !refusers_.empty() ||
+      !(core_.membership().has_tried_subjects() || core_.context().now >= ready_by_) ||
+      std::exchange(has_told_join_, true))
+    return false;
   if (core_.catalog().is_embedded()) return true;
   log::info("joined", "the catalog has admitted the node",
             {{"members", std::to_string(core_.transfer().roster().everyone().size())}});
@@ -109,13 +121,60 @@ void Admittance::give_way(Time now) {
     return;
   }
   call_at_ = now + ticks_length(timeout_, kCallEvery);
+  for (const Address& member : core_.transfer().roster().everyone()) ping(member, now);
+}
+
+void Admittance::ping(const Address& node, Time now) {
   Peers& peers = core_.transfer().peers();
-  for (const Address& member : core_.transfer().roster().everyone())
-    peers.send(peers.id_of(member), wire::NodePing{now.time_since_epoch().count()});
+  peers.send(peers.id_of(node), wire::NodePing{now.time_since_epoch().count()});
+}
+
+// Otherwise a rolling restart would go on, though the old nodes can hand nothing to the new ones.
+// Only a start waits: a supervisor replaces all its unready nodes at once.
+void Admittance::on_dial_failed(const Address& node, Cause cause) {
+  if (has_told_join_ || !is_mismatch(cause) || cause == Cause::kAlone) return;
+  if (refusers_.insert_or_assign(node, 0).second) {
+    log::warn("member_refuses",
+              "the node is not ready while a member refuses it; give both the same settings",
+              {{"peer", node.to_string()}, {"reason", std::string(explain(cause))}});
+  }
+  redial_at_ = std::min(redial_at_, core_.context().now + ticks_length(timeout_, kCallEvery));
+}
+
+// Such refusals may be why members are down or retired, and nobody observes the retired.
+void Admittance::look_for_refusals(Time now) {
+  using membership::Member;
+  const membership::View& view = core_.membership().view();
+  if (!has_joined_) {
+    std::vector<const Member*> absent;
+    for (const auto& [address, member] : view.retired()) absent.push_back(&member);
+    for (const auto& [address, member] : view.members()) {
+      if (member.state() == membership::State::kDown) absent.push_back(&member);
+    }
+    std::ranges::sort(absent, std::greater(), [](const Member* one) { return one->record.term; });
+    for (const Member* member : absent | std::views::take(kAbsentDialed))
+      ping(member->record.address, now);
+    if (!absent.empty()) redial_at_ = ready_by_;
+  }
+  if (now < redial_at_) return;
+  std::erase_if(refusers_, [&](const auto& entry) {
+    const auto member = view.members().find(entry.first);
+    const bool has_ended = member == view.members().end()
+                               ? !view.retired().contains(entry.first)
+                               : member->second.state() == membership::State::kGone;
+    return has_ended || entry.second * kCallEvery >= kTicksPerTimeout;
+  });
+  for (auto& [node, dials] : refusers_) {
+    ++dials;
+    ping(node, now);
+  }
+  redial_at_ = refusers_.empty() ? kNever : now + ticks_length(timeout_, kCallEvery);
 }
 
 Time Admittance::deadline() const {
-  return std::min({is_ready_ ? kNever : ready_by_, has_lost_name() ? call_at_ : expects_dial_by_});
+  const bool awaits_subjects = has_joined_ && !has_told_join_ && redial_at_ == kNever;
+  return std::min({is_ready_ && !awaits_subjects ? kNever : ready_by_, redial_at_,
+                   has_lost_name() ? call_at_ : expects_dial_by_});
 }
 
 }  // namespace plasmid

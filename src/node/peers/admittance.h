@@ -2,6 +2,7 @@
 // gives up if it is refused, and gives way if a newcomer has been given its name.
 #pragma once
 
+#include <map>
 #include <optional>
 #include <string>
 
@@ -17,7 +18,7 @@ class Admittance {
 
   // To be called after each flush of the Core. `was_dialed`: see Links.
   void flush(Time now, bool was_dialed);
-  // True once, when it has joined, which it then logs.
+  // True once, when it has joined and no member refuses it for a setting. It then logs that.
   bool take_join();
   Time deadline() const;
 
@@ -34,6 +35,9 @@ class Admittance {
   void log_obstacle(Obstacle obstacle) const;
   void watch_name(Time now, bool was_dialed);
   void give_way(Time now);
+  void look_for_refusals(Time now);
+  void on_dial_failed(const Address& node, Cause cause);
+  void ping(const Address& node, Time now);
 
   Core& core_;
   const std::size_t seeds_;
@@ -47,6 +51,9 @@ class Admittance {
   bool awaits_company_ = true;
   Time expects_dial_by_ = kNever;
   Time call_at_ = kNever;
+  // Until take_join(): the members that have refused a dial, with the dials since that none has.
+  std::map<Address, int> refusers_;
+  Time redial_at_ = kNever;
 };
 
 }  // namespace plasmid

@@ -177,7 +177,7 @@ class Shares {
   void send_description(PeerId peer, const Share& share);
   void on_reset() { described_.clear(); }
 
-  // The catalog has all the frees and ends of this node's workers, or is away.
+  // The catalog has all the frees and ends of this node's workers, or has been given up.
   bool are_records_handed_on() const { return are_records_handed_on_; }
   void set_records_handed_on(bool are) { are_records_handed_on_ = are; }
 

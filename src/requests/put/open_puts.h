@@ -32,6 +32,7 @@ class OpenPuts {
   void reserve(wire::Tag request, const ObjectId& first, std::uint64_t count);
   // The worker has not waited for its numbers.
   void cancel(wire::Tag request);
+  bool empty() const { return numbers_.empty(); }
   bool has_all(std::span<const Ref> refs) const;
   // Its home has the first primary.
   void on_stored(const ObjectId& id);

@@ -190,3 +190,21 @@ def test_an_ended_jobs_objects_are_called_freed_while_nodes_restart(start_cluste
             reader.get(refs.pop(len(refs) // 2))
         time.sleep(0.05)
     rolling.result()
+
+
+def test_a_freed_object_is_not_called_lost_while_the_catalog_restarts(start_cluster, background):
+    cluster = start_cluster(2, timeout=30)
+    with cluster.connect(0) as driver:
+        freed, _ = driver.put_many([b"GAT", b"TACA"], job=driver.job("cohort", detached=True))
+        driver.free(freed)
+    for node in cluster.nodes:
+        node.process.terminate()
+        node.process.wait()
+        node.restart()
+        wait_until(lambda: len(cluster.connect(0).nodes()) == 2, "it is back")
+    readers = [cluster.connect(0), cluster.connect(1)]
+    cluster.catalog.kill()
+    gets = [background(reader.get, freed) for reader in readers]
+    time.sleep(1)
+    cluster.catalog.restart()
+    assert [type(get.exception()) for get in gets] == [plasmid.ObjectFreed] * 2

@@ -211,6 +211,7 @@ def test_what_an_earlier_life_left_is_freed(machines, ended_by):
         assert [job.label for job in reader.jobs()] == ["run"]
         reader.remove_node(second.node)
     if ended_by == "orphan time":
+        reader.end_job(job)  # Only a worker's objects give way.
         demand_all_room(reader)
     else:
         wait_until(lambda: not reader.contains(ref), "the worker's own object has gone")

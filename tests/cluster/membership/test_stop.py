@@ -97,3 +97,13 @@ def test_a_stop_of_all_that_a_paused_catalog_has_failed_does_not_happen_later(st
     store = cluster.connect(1)
     wait_until(lambda: not store.stats()["catalog_away"], "the catalog is back")
     assert store.job("later") in store.jobs() and store.get(ref) == b"GATTACA"
+
+
+def test_a_stop_that_leaves_last_copies_behind_fails(start_cluster):
+    cluster = start_cluster(2, drain_time=1, timeout=60)
+    save_on(cluster, 0)
+    with frozen(cluster.nodes[1]):
+        stopped = stop(cluster.nodes[0])
+    assert stopped.returncode == cluster.nodes[0].process.wait() == 3
+    assert "last copies of 1 objects" in stopped.stderr and "Stopped" not in stopped.stdout
+    cluster.nodes[0].restart()

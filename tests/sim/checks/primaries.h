@@ -18,6 +18,11 @@ class Primaries {
   void take(NodeId node, const Store& store, bool is_draining);
   // At once, since a put may follow within the same step.
   void on_drain_started(NodeId node);
+  // A node that stops refuses calls in its last step (8d).
+  void set_last_step(NodeId node, bool is_in) {
+    is_in ? void(in_last_step_.insert(node)) : void(in_last_step_.erase(node));
+  }
+  bool is_in_last_step(NodeId node) const { return in_last_step_.contains(node); }
   void on_drain_ended(NodeId node) {
     drained_until_[node] = std::min(drained_until_[node], run_.now());
   }
@@ -47,6 +52,7 @@ class Primaries {
   const Outages& outages_;
   Catalog& catalog_;
   std::vector<Time> drained_until_;
+  Set<NodeId> in_last_step_;
   Map<std::pair<const Object*, NodeId>, bool> past_quota_;
   // For each node: when its latest drain began, and the primaries that it had then.
   Map<NodeId, std::pair<Time, std::vector<const Presence*>>> drains_;

@@ -161,6 +161,7 @@ void Machine::do_whole_round() {
   if (!peers_first) shell_.read_sockets();
   do {
     if (departure_) departure_->flush();
+    world_.primaries.set_last_step(id_, core_.context().closing);
     core_.flush();
     if (core_.membership().has_joined()) note_joined();
     shell_.dial_and_write();

@@ -213,6 +213,35 @@ TEST_F(CatalogShares, AShareIsInDoubtIfAllTheWitnessesOfSomePutMayBeMissing) {
   EXPECT_EQ(total().doubts, 1);
 }
 
+TEST_F(CatalogShares, AFarewellClosesTheLeaversSharesAndAnswersForItAsAWitness) {
+  publish(kTwoCopies, Step::kFound);
+  close({2, 3});
+  ASSERT_NE(slice_of(kTwoCopies).doubt, 0);
+  ask(kOther,
+      encoded(wire::Farewell{4, position_}, share_runs(kTwoCopies, NumberSet::between(1, 3))));
+  EXPECT_EQ(slice_of(kTwoCopies).doubt, 0);
+
+  publish(kOneCopy, Step::kFound);
+  const auto saved = share_runs(kOneCopy, NumberSet::between(1, 4));
+  ask(kOther, encoded(wire::Farewell{kFounder, {77, position_.revision + 9}}, saved));
+  EXPECT_TRUE(slice_of(kOneCopy).is_open) << "this is an old copy";
+  ask(kOther, encoded(wire::Farewell{kFounder, position_}, saved));
+  EXPECT_FALSE(slice_of(kOneCopy).is_open);
+  EXPECT_EQ(std::pair(total().objects, total().doubts), std::pair(5UL, 0UL));
+}
+
+TEST_F(CatalogShares, AWitnessThatHasRejoinedAfterItsRemovalEndsADoubt) {
+  constexpr std::uint64_t kWitness = 40;
+  company_ = {kOther, kWitness};
+  catalog_.admit(node(kWitness), kWitness, now_);
+  publish(kTwoCopies, Step::kFound);
+  close({kOther});
+  ASSERT_NE(slice_of(kTwoCopies).doubt, 0);
+  ask(kWitness, encoded(wire::Join{kTimeout.count(), 1, 1, {}, {"witness:1"}}));
+  close({kOther, kWitness - 1});
+  EXPECT_EQ(slice_of(kTwoCopies).doubt, 0);
+}
+
 TEST_F(CatalogShares, AcceptingADoubtFreesNothingAndCoversNoLaterOne) {
   publish(kOneCopy, Step::kFound);
   close({});

@@ -11,10 +11,11 @@ constexpr Duration kLongAfterUsualTime = Departure::kUsualTime + (8 * kTimeout);
 
 class Leaver {
  public:
-  Leaver(Cluster& cluster, int number, bool is_firm = false)
+  Leaver(Cluster& cluster, int number, bool is_firm = false,
+         Departure::Reason reason = Departure::Reason::kSignal)
       : cluster_(cluster),
         number_(number),
-        departure_(cluster[number].core(), Departure::kUsualTime, is_firm) {}
+        departure_(cluster[number].core(), Departure::kUsualTime, is_firm, reason) {}
 
   bool has_left() {
     if (has_left_) return true;
@@ -105,6 +106,36 @@ TEST(Departures, GiveUpIfThereNeverWasAnotherMember) {
   Leaver leaver(cluster, 0);
   ASSERT_TRUE(leaver.leaves_within(Departure::kUsualTime / 2));
   EXPECT_TRUE(leaver.may_lose_objects());
+}
+
+TEST(Departures, ThatWereRequestedNeverAddUpToAStopOfTheCluster) {
+  Cluster cluster(2);
+  ASSERT_EQ(cluster.put(0, key_of(1), 256 * kKiB), kSuccess);
+  Leaver first(cluster, 0, false, Departure::Reason::kRequest);
+  Leaver second(cluster, 1, false, Departure::Reason::kRequest);
+  cluster.pass_until(kLongAfterUsualTime, [&] {
+    const bool has_first_left = first.has_left();
+    return second.has_left() && has_first_left;
+  });
+  EXPECT_GE(cluster.primaries(key_of(1)), 1);
+}
+
+TEST(Departures, ThatNobodyAskedForLeaveNoLastCopy) {
+  Cluster cluster(1);
+  ASSERT_EQ(cluster.put(0, key_of(1), 256 * kKiB), kSuccess);
+  Leaver displaced(cluster, 0, true, Departure::Reason::kDisplaced);
+  EXPECT_FALSE(displaced.leaves_within(kLongAfterUsualTime));
+}
+
+TEST(Departures, TakeNoNewCopyOnceTheyHaveTakenTheirLastLook) {
+  Cluster cluster(2);
+  cluster[1].fill();
+  ASSERT_EQ(cluster.put(0, key_of(1), 256 * kKiB), kSuccess);
+  Leaver leaver(cluster, 0, true);
+  ASSERT_FALSE(leaver.leaves_within(Departure::kUsualTime - (kTimeout / 4)));
+  cluster[0].say(wire::Get{900}, std::vector{ref_of(77, 8)});
+  cluster.settle();
+  EXPECT_EQ(cluster[0].outcome(900), ErrorCode::kNodeUnreachable);
 }
 
 TEST(Departures, StayForASilentMemberThoughAllOthersStop) {
