@@ -25,6 +25,21 @@ def test_a_push_that_waits_for_room_holds_up_no_repair_and_no_scatter(start_clus
     wait_until(lambda: target.contains(ref), "the object is repaired")
 
 
+@pytest.mark.xfail(reason="journal/bugs/pushes-of-two-workers-change-order.md")
+def test_pushes_of_two_workers_keep_the_order_in_which_they_were_made(start_cluster):
+    cluster = start_cluster(2, store="16MiB")
+    one, other, there = cluster.connect(0), cluster.connect(0), cluster.connect(1)
+    first, second, third = one.put(b"1"), one.put(bytes(10 * MIB)), one.put(b"3")
+    there.put(bytes(8 * MIB))  # So the second waits for room.
+    with frozen(cluster.nodes[0]):
+        pushes = [
+            store.push(ref, there.node)
+            for store, ref in ((one, first), (other, second), (one, third))
+        ]
+    with pytest.raises(plasmid.Timeout):
+        pushes[2].wait(2)
+
+
 def test_a_copy_that_fits_passes_a_slightly_larger_one_that_waits_for_room(start_cluster):
     cluster = start_cluster(2, store="16MiB", timeout=4, full_timeout="10m")
     owner, target = map(cluster.connect, range(2))
