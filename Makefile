@@ -6,6 +6,7 @@
 # make soak     the long runs: simulator, fuzzers, real faults, promises, sanitizers, pip install
 # make guest    runs the tests that need an NFS server or cgroups of version 2, in QEMU: root
 # make pythons  tests the wheel on conda-forge's Python 3.11 to 3.14: needs micromamba or conda
+# make newest   tests with conda-forge's newest SQLite, OpenSSL and libcurl: needs micromamba
 # make docs     builds the documentation site into site/
 # make wheel    leaves in dist/ a manylinux wheel with the package and the command, for PYTHON=...
 # make measure  measures all that docs/performance.md shows: root, 32 cores, 128 GB, an hour
@@ -29,7 +30,7 @@ CXX_SOURCES = $(shell find $(wildcard include src c python tests bench examples 
                            -name '*.h' -o -name '*.cc')
 
 .NOTPARALLEL:
-.PHONY: all help guest pythons demo example docs wheel measure figures lint format clean \
+.PHONY: all help guest pythons newest demo example docs wheel measure figures lint format clean \
         needs-build needs-docs needs-wheel needs-test \
         build-tests build-next build-fuzzers check test test-native test-promises test-cluster \
         test-fuzz test-sanitized \
@@ -84,6 +85,9 @@ soak: soak-sim soak-fuzz soak-faults soak-promises soak-sanitized soak-install
 pythons: VERSIONS ?= 3.11 3.12 3.13 3.14
 pythons:
 	tools/test_pythons.sh $(JOBS) $(VERSIONS)
+
+newest: needs-test all
+	tools/test_new_libraries.sh $(JOBS)
 
 # TESTS names pytest's arguments.
 guest: TESTS ?= -m guest tests/cluster
