@@ -59,7 +59,7 @@ SIDEBAR = {
     "docs/memory docs/catalog docs/operations docs/kubernetes docs/benchmarks",
     "Explanations": "docs/architecture docs/membership docs/failures docs/performance "
     "docs/testing journal/README",
-    "Reference": "docs/guarantees docs/known-issues docs/reference/python docs/reference/cpp "
+    "Reference": "docs/guarantees docs/reference/python docs/reference/cpp "
     "docs/reference/command docs/protocol docs/queues docs/fault-test SECURITY",
     "Project": "CHANGELOG CONTRIBUTING",
 }

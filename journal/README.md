@@ -26,7 +26,9 @@ and nodes now share [one view of the cluster](membership.md). The objects of [jo
 **Version 3.0 asks where it used to guess.** Version 2 inferred the cluster's facts from dials and silence, and made a mounted copy pass for its original. Each fix left a smaller unknown case, which became the next bug.
 Now [a small catalog](catalog.md) records the members, the jobs and what they saved and freed, at [no cost that the main job shows](runs/cost-of-the-catalog.md). A snapshot has a name of its own, and [a misused ref raises](hidden-refs.md).
 
-**What is still open:** [some cases break a promise](../docs/known-issues.md), `make soak` fails on [rare seeds](simulator.md), the job has run on 500 virtual machines but on no physical ones, most [goals for speed](../docs/performance.md) are missed, and the C++ is [a third over its goal](runs/cold-review-2.0.md).
+**Version 3.1 only fixes bugs.** Independent testers (models) found no fault in the data path, and over a hundred around it. Most were one of two mistakes: a call reported a success that nobody had checked, or work ran outside any budget.
+
+**What is still open:** [some cases break a promise](../README.md#known-issues), `make soak` fails on [rare seeds](simulator.md), the job has run on 500 virtual machines but on no physical ones, most [goals for speed](../docs/performance.md) are missed, and the C++ is [a third over its goal](runs/cold-review-2.0.md).
 
 ## The records
 ### The shape
@@ -79,6 +81,7 @@ Now [a small catalog](catalog.md) records the members, the jobs and what they sa
 | [The heap has a fixed size, and malloc counts it](heap.md) | Stands |
 | [Large objects are paged, and only small ones move](fragmentation.md) | Stands |
 | [A node without privileges raises its neighbours' OOM scores](oom-killer.md) | Stands |
+| [Long answers take turns, at the node that asks, at the steward and at the catalog](long-answers.md) | Stands |
 
 ### Failures
 | Decision | Does it stand? |
@@ -102,7 +105,8 @@ Now [a small catalog](catalog.md) records the members, the jobs and what they sa
 | [The owner makes extra copies, repairs them and drains nodes, all as one job](durability.md) | Stands, but [a draining node moves a job's objects itself](drains.md) |
 | [Cache in doubt is never evicted, and only the owners that an eviction comes to are asked](cache-in-doubt.md) | Stands |
 | [Further copies go to eight partners on one ring](placement.md) | Stands |
-| [A write passes over a late node, and repairs begin at suspect](passing-over.md) | Stands |
+| [A write passes over a late node, and repairs begin at suspect](passing-over.md) | Stands, but needs [evidence](own-link.md) |
+| [A node holds a delay against a peer only if its own link works](own-link.md) | Stands |
 | [A node keeps one memory of slow peers, and turns early from one that alone holds a call up](slow-peers.md) | Stands |
 | [A silent rack is met once, and a busy node believes a silent kernel](waves-at-scale.md) | Stands |
 | [Jobs: a steward keeps the directory, and only the holders keep the data safe](jobs.md) | Partly: the catalog now has jobs, ends and frees |

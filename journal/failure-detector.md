@@ -120,7 +120,7 @@ Now a sound piece clears the count, at most one break counts in each tick, and t
 - On one machine, `swarm` became 14% slower and `crumbs` 24%. We have not separated this redesign's share from that of the [removals](removals.md).
 - The code did not shrink to the goal of 20,000 lines. With datasets and TLS added in the same period, it went from 24,900 to about 27,600, in 195 files. A new reader needs five modules, not four, to follow a silent holder from the missed probe to the error.
 
-[Known issues](../docs/known-issues.md) lists the seeds that still fail.
+[Known issues](../README.md#known-issues) lists the seeds that still fail.
 
 ## Revisited: an overloaded node rations its probes
 Where cores were short, probes fed on the delay that they caused. A slow answer brought a ping, a poll, a search and a probe link, for each pair of nodes. After a pause of 4 s, 260 simulated nodes sent 28,000 pings a second and never recovered.

@@ -1,12 +1,13 @@
 # Bugs found since version 1.0
 
 Each entry says how a bug showed, what caused it, how it was fixed, which test shows it and what the fix cost. An entry's *reproducer* is the script
-with which an independent review first showed the bug. The [known issues](../../docs/known-issues.md) rank the open ones, and
+with which an independent review first showed the bug. The [known issues](../../README.md#known-issues) rank the open ones, and
 [the cost of all the fixes together](../runs/cost-of-1.1.md) was measured separately.
 
 ## Still open
-- [An error can be late when one fault hands over to another](transfer-late-after-overlapping-faults.md)
-- [A few of the simulator's seeds in 10,000 fail](jobs-rare-seeds-fail.md)
+- [An fsspec file that nobody closes can go unreported, or be saved after a failure](fsspec-unclosed-file-in-a-pool.md)
+- [Pushes of two workers on one node can change order](pushes-of-two-workers-change-order.md)
+- [A suspended worker keeps its node's whole store after the node's end](client-suspended-worker-keeps-the-store.md)
 - [Single puts can take the room that their readers need](store-single-puts-book-nothing.md)
 - [Every reader retains a dataset whose primary no node can take](datasets-every-reader-retains.md)
 - [A short cut beside resets, or beside another cut, can give a false error](transfer-short-cut-beside-resets.md)
@@ -22,6 +23,9 @@ with which an independent review first showed the bug. The [known issues](../../
 - [Paged objects waste the ends of pages, so the last percent of a store can give `StoreFull`](store-paged-objects-waste-the-ends-of-pages.md)
 - [Under cgroup version 1, cached inodes count against a node's heap](store-cached-inodes-count-as-used.md)
 - [A tensor that is read in place cannot grow](client-large-tensors-cannot-grow.md)
+- [The first call after a restart without the catalog takes two timeouts](client-reconnection-has-a-timeout-of-its-own.md)
+- [A few of the simulator's seeds in 10,000 fail](jobs-rare-seeds-fail.md)
+- [An error can be late when one fault hands over to another](transfer-late-after-overlapping-faults.md)
 - [A push behind thousands of others that wait does not notice that its object is lost](pushes-behind-thousands-miss-a-loss.md)
 - [An overloaded node is late to notice a fault that only a ping would show](transfer-overload-hides-a-partial-cut.md)
 - [An error is late if the reader or the owner pauses just when holders must be probed](transfer-holder-named-late.md)
@@ -37,6 +41,89 @@ with which an independent review first showed the bug. The [known issues](../../
 - [A put whose node dies in its last round trip raises, and leaves its dataset](datasets-put-whose-node-dies-at-its-end.md)
 - [A forked child keeps a killed node's whole store if no process is left to free it](client-nobody-left-to-sweep.md)
 - [A slow reader that loses sixteen cached sources reads the master copy, though a node has it open](datasets-evicted-sources-reread-a-master.md)
+
+## Ended in version 3.1
+- [Ordinary tables could not be shuffled](arrow-ordinary-tables-could-not-be-shuffled.md)
+- [A shuffle of tables split equal keys, dropped rows and mislabelled them](arrow-shuffle-gave-wrong-rows.md)
+- [No catalog started with SQLite 3.46 or later](catalog-did-not-start-with-newer-sqlite.md)
+- [A catalog on etcd could write a log that it could not read](catalog-etcd-log-could-not-be-read.md)
+- [One name for etcd's members led only to the first](catalog-etcd-name-gave-one-member.md)
+- [A standby on etcd fell ever further behind](catalog-etcd-standby-fell-behind.md)
+- [A busy catalog hung up on healthy nodes, and starved some](catalog-hung-up-on-nodes-when-busy.md)
+- [`--init` wrote through another user's link](catalog-init-followed-a-planted-link.md)
+- [The catalog did not notice that its log was removed or damaged](catalog-lost-its-log-unnoticed.md)
+- [An old copy of the catalog had objects dropped, or called freed, that nobody had freed](catalog-old-copy-ended-living-shares.md)
+- [A node that had written to an old copy made the latest directory unusable](catalog-old-copy-ruined-the-latest.md)
+- [After etcd was restored under a running catalog, saved objects were dropped](catalog-restored-etcd-was-believed.md)
+- [Errors passed a label's escape sequences to the terminal](commands-errors-passed-escapes-to-the-terminal.md)
+- [An input from keys was removed while the command's descendant ran](commands-input-from-keys-went-under-a-descendant.md)
+- [`plasmid run --job` mixed two runs' outputs, or saved a part of one](commands-outputs-under-keys-were-not-whole.md)
+- [A retry on another node was refused, only for its snapshot's path](commands-retry-differed-by-its-snapshots-path.md)
+- [A stored file's name ran as shell code](commands-stored-name-ran-as-shell-code.md)
+- [A command that read the master copy itself was not always checked](datasets-master-in-use-was-not-checked.md)
+- [A drain waited for each silent worker in turn](drains-asked-silent-workers-in-turn.md)
+- [A drain of a stopping node trusted a roll call from before it began](drains-by-hand-trusted-an-earlier-roll-call.md)
+- [fsspec's `mv` freed keys that it had not copied](fsspec-move-freed-what-it-had-not-copied.md)
+- [fsspec went on with a namesake in the middle of a call](fsspec-resolved-a-name-at-each-step.md)
+- [fsspec saved half a file, and dropped a whole one](fsspec-saved-without-a-sign-of-success.md)
+- [fsspec's searches from the root found nothing](fsspec-search-of-all-jobs-found-nothing.md)
+- [An ended job's objects beyond a cut gave `ObjectLost`](jobs-ended-object-beyond-a-cut-was-called-lost.md)
+- [A connected driver's job was dropped as an orphan](jobs-in-use-were-dropped-as-orphans.md)
+- [A gather's later slice waited anew for a steward that could not tell](jobs-late-search-waited-anew-for-a-steward.md)
+- [A list always raised once its writers' round trips added up to the timeout](jobs-list-gave-up-on-many-far-writers.md)
+- [Workers that listed a job together had nodes killed for lack of memory](jobs-listings-had-no-budget.md)
+- [A put that could not have its copies tried every member in turn](jobs-put-tried-every-member-in-turn.md)
+- [Puts returned with all their copies in one rack](jobs-puts-returned-in-one-rack.md)
+- [A `write_keys` that failed freed the objects that it was given](keys-failed-write-freed-its-objects.md)
+- [A put of a key's own bytes failed, though it had all that it needed](keys-own-bytes-were-not-used.md)
+- [A repeated put confirmed further copies, which then became cache](keys-repeated-put-gave-up-its-further-copies.md)
+- [A handle from `lost` called a living object lost, and failed other reads](lists-handle-of-a-lost-object-was-read.md)
+- [`plasmid remove` left the job of a driver that had died with the machine](members-removal-left-a-dead-drivers-job.md)
+- [A bad option was retried for ever, or silently made a cluster of one](node-bad-options-were-retried-or-swallowed.md)
+- [Gets of ranges held part of their room, and waited for the rest](ranges-calls-deadlocked-over-room.md)
+- [A range gave another object's bytes, or a flipped bit, with no error](ranges-checksum-not-tied-to-the-ref.md)
+- [A byte order mark hid the AWS credentials](s3-byte-order-mark-hid-credentials.md)
+- [An answer to HEAD made an empty file](s3-head-made-an-empty-file.md)
+- [One hung connection to S3 held up every node's snapshot](s3-hung-connection-held-every-node.md)
+- [One lost answer failed an upload whose caller may not read](s3-lost-answer-blocked-a-writer.md)
+- [A snapshot was stale on a server without ETags](s3-snapshot-was-stale-without-etags.md)
+- [Answers that S3's reference allows failed an upload](s3-sound-answers-failed-uploads.md)
+- [A cancelled upload deleted another's files](s3-upload-deleted-anothers-files.md)
+- [Uploads had no checksum](s3-uploads-had-no-checksum.md)
+- [Every part of a save succeeded, and nothing was saved](saves-all-parts-saved-nothing.md)
+- [A cancelled asyncio load left a detached job](saves-cancelled-load-left-its-job.md)
+- [A save that was copied over an archive loaded as an older one](saves-copy-over-an-archive-loaded-the-older.md)
+- [A load whose node crashed left its job](saves-failed-load-blocked-the-next.md)
+- [A save failed if a shuffle was freed meanwhile](saves-freed-shuffle-failed-the-save.md)
+- [One killed save filled the disk for good](saves-killed-save-filled-the-disk.md)
+- [A load dropped an object's further copies](saves-load-dropped-further-copies.md)
+- [The last part of a load freed a user's object](saves-load-freed-a-users-object.md)
+- [A save that had succeeded could never be loaded](saves-load-insisted-on-one-home.md)
+- [A load succeeded with a loss, or with other bytes](saves-load-was-not-checked.md)
+- [A loaded job kept its loading label](saves-loaded-job-kept-its-loading-label.md)
+- [A job in nearly full stores could not be saved](saves-needed-room-for-a-pack.md)
+- [A slow save replaced a later one that had succeeded](saves-older-save-replaced-a-later.md)
+- [Parts of a save that ended together failed each other](saves-parts-failed-each-other.md)
+- [The parts of a load made two half jobs](saves-parts-loaded-two-saves.md)
+- [A failed part of a load could not be run again](saves-rerun-of-a-part-needed-room-twice.md)
+- [A stalled part of a load brought freed keys back](saves-straggling-load-undid-a-free.md)
+- [A bucket's URL in a Path was saved in a local directory](saves-url-was-taken-for-a-directory.md)
+- [A replayed Hello cost the node's main thread milliseconds](security-replayed-hello-cost-milliseconds.md)
+- [A duplicate attempt took the place of a shuffle's sound pieces](shuffles-duplicate-replaced-the-winner.md)
+- [Freeing the ref of a shuffle's `KeyExists` mixed two attempts](shuffles-error-gave-out-the-winners-manifest.md)
+- [`plasmid jobs --accept-loss` ignored a job's shuffles](shuffles-loss-could-not-be-accepted.md)
+- [A shuffle's reader waited for a silent holder, and then for the catalog](shuffles-read-waited-two-timeouts.md)
+- [A shuffle's rerun needed room for its producer twice](shuffles-rerun-needed-room-twice.md)
+- [`write_shuffle` confirmed pieces that were already lost](shuffles-write-confirmed-lost-pieces.md)
+- [A job of one machine under `salloc` had no catalog](slurm-one-machine-under-salloc-had-no-catalog.md)
+- [Slurm's time limit ended the catalog, so nothing could be saved](slurm-time-limit-ended-the-catalog.md)
+- [One wrong read of the spill disk dropped a sound last copy](spill-one-wrong-read-dropped-a-sound-copy.md)
+- [Freeing an adopted object evicted its spilled original, which was the last copy](store-free-of-an-adopter-evicted-a-last-copy.md)
+- [A task could still compute with a ref in place of its value](tasks-guard-let-refs-pass-for-values.md)
+- [A split task returned a result that was already lost](tasks-split-task-returned-a-lost-result.md)
+- [After a stall, a reader jammed its own link and called living objects lost](transfer-reader-jammed-its-own-link.md)
+- [A scatter blamed its homes for its own link](transfer-scatter-blamed-its-homes-for-its-own-link.md)
+- [A starved node fell silent while it dialed stripes](transfer-stripes-silenced-a-starved-node.md)
 
 ## Ended in version 3.0
 ### Clients

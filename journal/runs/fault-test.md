@@ -1,6 +1,6 @@
 # Runs of the fault test
 
-These belong to [the record on the fault test](../fault-test.md), and are in order. "Open" means open at the time, and [Known issues](../../docs/known-issues.md) lists what is open now.
+These belong to [the record on the fault test](../fault-test.md), and are in order. "Open" means open at the time, and [Known issues](../../README.md#known-issues) lists what is open now.
 
 The timeout `T` is 2 s, and clusters have 8 nodes unless a section says otherwise. Rules such as 3a are the numbered [guarantees](../../docs/guarantees.md). A round is *ample* (or *ordinary*) if its stores have room,
 *scarce* with `--scarce`, which fills them and flips bits, and *bad disks* with `--bad-disks`, which wipes spill files. "Scarce 20" is seed 20 of that kind. Hosts are *stalled* while they wait for a core, and that time is taken off every wait.

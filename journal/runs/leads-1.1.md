@@ -1,6 +1,6 @@
 # Suspected in version 1.1
 
-Each of these was seen once, or found only by reading. Those that the last column does not call confirmed have no test. The open bugs are the [known issues](../../docs/known-issues.md).
+Each of these was seen once, or found only by reading. Those that the last column does not call confirmed have no test. The open bugs are the [known issues](../../README.md#known-issues).
 
 | Could cost | What was suspected | Evidence, or outcome |
 |---|---|---|

@@ -1,7 +1,7 @@
 # Suspected in version 2.1
 
 None of these has been traced, or has a test that shows it. Each was seen in a run that does not repeat, or was found by reading, mostly in version 2.0.
-A later fix may have removed some. The confirmed bugs are the [known issues](../../docs/known-issues.md), and [some leads of version 1.1](leads-1.1.md) are unsettled too.
+A later fix may have removed some. The confirmed bugs are the [known issues](../../README.md#known-issues), and [some leads of version 1.1](leads-1.1.md) are unsettled too.
 
 ## Could be a loss or a wrong answer
 | What | Evidence |

@@ -1,7 +1,7 @@
 # Runs of the simulator
 
 These belong to [the record on the simulator](../simulator.md), and are in order. Any change to the code changes what a seed does, so a seed means something only at its commit. "Open" means open at the time.
-[Known issues](../../docs/known-issues.md) lists what is open now.
+[Known issues](../../README.md#known-issues) lists what is open now.
 
 ## The first long runs
 `simulate --seeds 100000 --jobs 8` includes 100 seeds of 1,000 nodes. The first run had 20 failures. One was "wrong bytes", and was the check's own error: it looked in memory for an adopted copy that was on disk.

@@ -138,7 +138,7 @@ def section_of(document: str, heading: str) -> str:
 
 
 def test_the_known_issues_are_the_open_bugs():
-    issues = (ROOT / "docs/known-issues.md").read_text()
+    issues = section_of("README.md", "Known issues")
     assert sorted(re.findall(r"journal/bugs/([\w-]+\.md)", issues)) == open_bugs()
     index = section_of("journal/bugs/README.md", "Still open")
     assert sorted(re.findall(r"([\w-]+\.md)\)", index)) == open_bugs()

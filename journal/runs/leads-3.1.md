@@ -1,0 +1,1 @@
+# Faults that have no test yet
