@@ -63,10 +63,14 @@ with which an independent review first showed the bug. The [known issues](../../
 - [A command that read the master copy itself was not always checked](datasets-master-in-use-was-not-checked.md)
 - [A drain waited for each silent worker in turn](drains-asked-silent-workers-in-turn.md)
 - [A drain of a stopping node trusted a roll call from before it began](drains-by-hand-trusted-an-earlier-roll-call.md)
+- [A node that left with notice left its job in doubt for good](drains-notice-left-a-doubt.md)
+- [`plasmid stop` exited with 0 though objects were lost](drains-stop-reported-success-for-a-loss.md)
+- [While the catalog restarted, a freed object gave `ObjectLost`](frees-short-outage-called-a-freed-object-lost.md)
 - [fsspec's `mv` freed keys that it had not copied](fsspec-move-freed-what-it-had-not-copied.md)
 - [fsspec went on with a namesake in the middle of a call](fsspec-resolved-a-name-at-each-step.md)
 - [fsspec saved half a file, and dropped a whole one](fsspec-saved-without-a-sign-of-success.md)
 - [fsspec's searches from the root found nothing](fsspec-search-of-all-jobs-found-nothing.md)
+- [A doubt did not end when a removed witness returned](jobs-doubt-outlasted-a-removed-witness.md)
 - [An ended job's objects beyond a cut gave `ObjectLost`](jobs-ended-object-beyond-a-cut-was-called-lost.md)
 - [A connected driver's job was dropped as an orphan](jobs-in-use-were-dropped-as-orphans.md)
 - [A gather's later slice waited anew for a steward that could not tell](jobs-late-search-waited-anew-for-a-steward.md)
@@ -78,7 +82,9 @@ with which an independent review first showed the bug. The [known issues](../../
 - [A put of a key's own bytes failed, though it had all that it needed](keys-own-bytes-were-not-used.md)
 - [A repeated put confirmed further copies, which then became cache](keys-repeated-put-gave-up-its-further-copies.md)
 - [A handle from `lost` called a living object lost, and failed other reads](lists-handle-of-a-lost-object-was-read.md)
+- [A displaced node exited with the only copies](members-displaced-node-left-with-last-copies.md)
 - [`plasmid remove` left the job of a driver that had died with the machine](members-removal-left-a-dead-drivers-job.md)
+- [A rolling change of the encryption or the secret lost every object](members-rollout-of-a-shared-setting-lost-everything.md)
 - [A bad option was retried for ever, or silently made a cluster of one](node-bad-options-were-retried-or-swallowed.md)
 - [Gets of ranges held part of their room, and waited for the rest](ranges-calls-deadlocked-over-room.md)
 - [A range gave another object's bytes, or a flipped bit, with no error](ranges-checksum-not-tied-to-the-ref.md)
