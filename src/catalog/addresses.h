@@ -1,5 +1,5 @@
 // Where a node looks for its catalog: at the addresses that it was given, and at those that a
-// member has passed on. It tries them in passes.
+// member or a standby has passed on. It tries them in passes.
 #pragma once
 
 #include <optional>
@@ -25,6 +25,11 @@ class Addresses {
     if (std::ranges::equal(addresses, learned_)) return;
     learned_.assign(addresses.begin(), addresses.end());
     pass_ = catalogs();
+  }
+
+  // What a standby has named takes the place of what one named before.
+  void set_leader(std::span<const Address> addresses) {
+    leader_.assign(addresses.begin(), addresses.end());
   }
 
   // Each pass then begins with it.
@@ -56,7 +61,7 @@ class Addresses {
   std::vector<Address> all(bool with_members) const {
     std::vector<Address> list;
     std::set<Address> seen = with_members ? std::set<Address>() : members_;
-    for (const auto* addresses : {&learned_, &given_}) {
+    for (const auto* addresses : {&learned_, &given_, &leader_}) {
       for (const Address& address : *addresses) {
         if (seen.insert(address).second)
           list.insert(address == last_ ? list.begin() : list.end(), address);
@@ -67,6 +72,7 @@ class Addresses {
 
   std::vector<Address> given_;
   std::vector<Address> learned_;
+  std::vector<Address> leader_;
   std::set<Address> members_;
   Address last_;
   std::vector<Address> pass_;  // What is left of it.

@@ -246,6 +246,11 @@ bool Machine::execute(Session& session, const wire::Message& message) {
 }
 
 void Machine::on_hello(Session& session, const wire::CatalogHello& hello) {
+  if (!is_loaded_ && hello.protocols.newest >= wire::kChecksSince) {
+    wire::append(outbox(session.caller.session),
+                 wire::CatalogWelcome{.refusal = Cause::kCatalogAway}, leader_);
+    return end(session);
+  }
   if (const Cause cause = objection_to(hello); cause != Cause::kNone)
     return dismiss(session, cause);
   if (const SessionId* older = session_of(hello.incarnation))

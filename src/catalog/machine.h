@@ -45,6 +45,8 @@ class Machine final : public Host {
   // Forgets the rows and all that has not been committed, since another catalog leads.
   void unload();
   bool is_loaded() const { return is_loaded_; }
+  // Where the nodes that it sends away may find the catalog that leads.
+  void set_leader(std::vector<Address> addresses) { leader_ = std::move(addresses); }
 
   void set_time(Time now) { now_ = now; }
   SessionId open();
@@ -136,6 +138,7 @@ class Machine final : public Host {
   wire::CatalogPosition committed_;
   std::uint64_t led_cluster_ = 0;
   bool is_loaded_ = false;
+  std::vector<Address> leader_;
   bool has_own_epoch_ = false;
   bool ends_cluster_ = false;
   Time started_at_ = Time::min();  // If it awaits witnesses.

@@ -273,7 +273,12 @@ void Uplink::on_answer() {
 }
 
 void Uplink::on_welcome(const wire::In<wire::CatalogWelcome>& welcome) {
-  if (!welcome.items.empty()) {
+  // Each further address slows every pass, so a standby is believed only when the others fail.
+  if (welcome.refusal == Cause::kCatalogAway) {
+    if (!welcome.items.empty() && (!has_another_ || lost_at_ + timeout_ <= context_.now))
+      addresses_.set_leader(welcome.items);
+    lose(welcome.refusal);
+  } else if (!welcome.items.empty()) {
     addresses_.learn(address_, welcome.items);
     if (address_ == blamed_) refusal_ = Cause::kNone;
     lose(Cause::kNone);

@@ -40,7 +40,7 @@ struct CatalogHello {
 };
 
 // Also ends a connection, with a refusal. The catalog then ignores it, and the node hangs up.
-// Items, only from a member that was taken for a catalog: the catalogs that it knows.
+// Items: the catalogs that a member knows, if it was taken for one, or else a standby's leader.
 struct CatalogWelcome {
   static constexpr std::uint32_t kKind = 401;
   using Item = Address;

@@ -135,6 +135,7 @@ class Server final : private Reloader::Host, private os::Poller::Handler {
 
   void on_loaded(const Result<Rows>& rows) {
     const ErrorCode code = rows ? ErrorCode{} : rows.error().code;
+    machine_.set_leader(storage_.leaders_addresses());
     if (code == ErrorCode::kCancelled || code == ErrorCode::kNodeUnreachable) return;
     outcome_ = while_showing_life([&] { return load_into(machine_, rows); });
     if (!outcome_) is_stopping_ = true;

@@ -128,7 +128,6 @@ def test_a_running_cluster_moves_from_a_directory_to_etcd(single, cleanup):
     load.finish()
 
 
-@pytest.mark.skip(reason="the standby does not yet pass the address on")
 def test_nodes_that_know_only_a_standby_find_the_leader(scratch, cleanup):
     sites = EtcdSites(2, scratch, cleanup, "--timeout=2s").start_etcd()
     known, other = sites
