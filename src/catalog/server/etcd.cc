@@ -151,7 +151,9 @@ class Etcd final : public Storage {
       return read_log(false);
     });
     if (!is_empty) return is_empty;
-    if (!rows_.empty())
+    Rows wanted;  // A move that failed after its commit finds just these.
+    first.apply_to(wanted);
+    if (!rows_.empty() && rows_ != wanted)
       return refuse(
           "has a catalog. --init is only for a new cluster; leave it out to run the catalog");
     return take_over().and_then([&] { return commit(first); }).and_then([&] {

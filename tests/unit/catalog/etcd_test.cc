@@ -198,6 +198,14 @@ TEST_F(AboveEtcd, ABatchIsStoredAfterASignOfLifeHasFailed) {
   EXPECT_EQ(take_over().at("b"), "2");
 }
 
+TEST_F(AboveEtcd, AMoveCanBeRepeatedUntilACatalogHasWritten) {
+  const Batch moved{.rows = {{"a", "1"}}};
+  EXPECT_TRUE(make_in_etcd({}, client(), moved));
+  EXPECT_EQ(take_over().size(), 1);
+  ASSERT_TRUE(leader_->commit({.rows = {{"b", "2"}}}));
+  EXPECT_FALSE(make_in_etcd({}, client(), moved));
+}
+
 TEST_F(AboveEtcd, ADeposedLeaderConfirmsNotEvenARead) {
   take_over();
   take_over();
