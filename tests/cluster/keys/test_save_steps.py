@@ -60,7 +60,8 @@ def library(tmp_path_factory):
 
 @pytest.fixture
 def cluster(start_cluster):
-    return start_cluster(2, store="8MiB", timeout="10m")
+    """A put whose job ends between two of its steps learns so only after a tenth of the timeout."""
+    return start_cluster(2, store="8MiB", timeout="1m")
 
 
 @pytest.fixture
