@@ -8,6 +8,7 @@
 #include <cstring>
 #include <deque>
 #include <set>
+#include <thread>
 
 #include "base/units.h"
 #include "os/process.h"
@@ -19,6 +20,7 @@ namespace {
 
 constexpr std::uint64_t kLeastPartBytes = 16 * kMiB;  // S3 wants 5 MiB, but in the last.
 constexpr std::uint64_t kMostParts = 10'000;
+constexpr const char* kClaimPrefix = ".plasmid-upload-";
 constexpr const char* kMarkHeader = "x-amz-meta-plasmid-upload";
 
 using Md5 = std::array<std::uint8_t, 16>;
@@ -78,6 +80,11 @@ class Bucket::Uploader {
   }
 
   Result<> write(std::size_t first, std::size_t end);
+  // These four are for a directory.
+  Result<> await_vacancy();
+  Result<> claim();
+  Result<> check_directory();
+  Result<> withdraw_claim();
   tl::unexpected<Error> undo(Error why);
   tl::unexpected<Error> taken() const {
     return fail(
@@ -112,12 +119,16 @@ class Bucket::Uploader {
   Result<Response> make_object(State& state, const Query& query, Request request);
   Result<bool> is_own(const State& state);
   Result<> undo(const State& state);
+  bool is_claim(const std::string& key) const {
+    return key.starts_with(*directory_ + kClaimPrefix);
+  }
   std::string mark_header() const { return fmt::format("{}:{}", kMarkHeader, mark_); }
 
   Bucket& bucket_;
   const std::optional<std::string> directory_;
   const std::string mark_ = fmt::format("{:016x}", os::unpredictable<std::uint64_t>());
   std::deque<State> states_;
+  std::string claim_;  // Its key, once it may exist.
 };
 
 Result<> Bucket::Uploader::begin(State& state) {
@@ -242,8 +253,9 @@ tl::unexpected<Error> Bucket::Uploader::undo(Error why) {
   bucket_.is_cleaning_up_ = true;
   const Result<> undone = bucket_.in_parallel(
       states_.size(), [&](std::size_t i) { return undo(states_[states_.size() - 1 - i]); });
+  const Result<> withdrawn = withdraw_claim();
   bucket_.is_cleaning_up_ = false;
-  if (!undone) why.message += "; a part of the upload may be left in the bucket";
+  if (!undone || !withdrawn) why.message += "; a part of the upload may be left in the bucket";
   return fail(std::move(why));
 }
 
@@ -253,37 +265,70 @@ Result<> Bucket::upload(const Upload& upload) {
   return done ? done : uploader.undo(done.error());
 }
 
-// The first object goes alone, so that of two uploads of one directory, one gets every key.
-Result<> Bucket::upload_directory(const std::string& prefix, std::span<const Upload> uploads) {
-  Uploader uploader(*this, uploads, prefix);
-  bool is_taken = false;
-  Result<> done =
-      list(prefix, [&](const Object& object) { return !(is_taken = object.key != prefix); });
-  if (!done || is_taken) return done ? uploader.taken() : done;
+// Of two that see only each other's claims, the one with the lower mark waits for the other to go.
+Result<> Bucket::Uploader::await_vacancy() {
+  constexpr int kMostLooks = 5;
+  const std::string& prefix = *directory_;
+  for (int looks = 1;; ++looks) {
+    bool has_rival = false;
+    bool is_taken = false;
+    Result<> listed = bucket_.list(prefix, [&](const Object& object) {
+      if (object.key == prefix || object.key == claim_) return true;
+      has_rival = true;
+      is_taken = !is_claim(object.key) || claim_.empty() || object.key < claim_;
+      return !is_taken;
+    });
+    if (!listed || !has_rival) return listed;
+    if (is_taken || looks == kMostLooks) return taken();
+    std::this_thread::sleep_for(looks * std::chrono::milliseconds(100));
+  }
+}
+
+// Servers other than Amazon's may ignore a write's condition. There an upload writes an empty
+// object, its *claim*, and then looks for others'. One that could not delete it again does without.
+Result<> Bucket::Uploader::claim() {
+  if (bucket_.settings_.endpoint.empty()) return {};
+  const std::string key = *directory_ + kClaimPrefix + mark_;
+  if (Result<> removed = bucket_.remove(std::span(&key, 1)); !removed)
+    return removed.error().code == ErrorCode::kInvalidArgument ? Result<>() : removed;
+  claim_ = key;
+  return bucket_.upload({key}).and_then([&] { return await_vacancy(); });
+}
+
+Result<> Bucket::Uploader::withdraw_claim() {
+  return claim_.empty() ? Result<>() : bucket_.remove(std::span(&claim_, 1));
+}
+
+Result<> Bucket::Uploader::check_directory() {
   FileCount wanted;
   FileCount found;
   std::set<std::string> directories;
-  for (const Upload& upload : uploads) {
-    wanted.add(upload.key, upload.size);
-    if (upload.key.ends_with('/')) directories.insert(upload.key);
+  for (const State& state : states_) {
+    if (!is_claim(state.upload.key)) wanted.add(state.upload.key, state.upload.size);
+    if (state.upload.key.ends_with('/')) directories.insert(state.upload.key);
   }
+  Result<> listed = bucket_.list(*directory_, [&](const Object& object) {
+    if (!is_claim(object.key) && !directories.contains(object.key + '/'))
+      found.add(object.key, object.size);
+    return true;
+  });
+  if (!listed || found == wanted) return listed;
+  return fail(ErrorCode::kSystem,
+              fmt::format("s3://{}/{}: something else has written or deleted objects under it "
+                          "during the upload",
+                          bucket_.name_, *directory_));
+}
+
+// The first object goes alone, so that of two uploads without claims, one gets every key.
+Result<> Bucket::upload_directory(const std::string& prefix, std::span<const Upload> uploads) {
+  Uploader uploader(*this, uploads, prefix);
   const std::size_t first = std::min<std::size_t>(uploads.size(), 1);
-  done = uploader.write(0, first)
-             .and_then([&] { return uploader.write(first, uploads.size()); })
-             .and_then([&] {
-               return list(prefix, [&](const Object& object) {
-                 if (!directories.contains(object.key + '/')) found.add(object.key, object.size);
-                 return true;
-               });
-             });
-  if (done && found != wanted) {
-    done = fail(error_of(
-        prefix, {0,
-                 "something else has written or deleted objects under it during the upload",
-                 true,
-                 {},
-                 {}}));
-  }
+  Result<> done = uploader.await_vacancy()
+                      .and_then([&] { return uploader.claim(); })
+                      .and_then([&] { return uploader.write(0, first); })
+                      .and_then([&] { return uploader.write(first, uploads.size()); })
+                      .and_then([&] { return uploader.check_directory(); })
+                      .and_then([&] { return uploader.withdraw_claim(); });
   return done ? done : uploader.undo(done.error());
 }
 

@@ -120,7 +120,8 @@ def serve(request: Request) -> Response:
         return error(*failures[fault])
     if fault == "flattened":
         target = target.rstrip("/")
-    hidden = {"whole": "Range", "replaced-unchecked": "If-Match"}.get(fault)
+    hidden = {"whole": "Range", "replaced-unchecked": "If-Match", "heedless": "If-None-Match"}
+    hidden = hidden.get(fault)
     headers = [(name, value) for name, value in request.headers if name != hidden]
     with lock:
         client = moto.test_client()

@@ -142,7 +142,9 @@ def get(argv: list[str]) -> int:
             _copy_tree(partial(keys.copy_to, store, found), Path(args.output))
             return 0
         if isinstance(found, plasmid.Ref):
-            _get_object(store, found, args.output)
+            needs_name = is_key and args.output.startswith(S3) and args.output.endswith("/")
+            name = args.name.rpartition("/")[2] if needs_name else ""
+            _get_object(store, found, args.output + name)
             return 0
         with counter_progress("Fetching", store, "received_bytes"):
             dataset = held.enter_context(datasets.open(store, args.name))

@@ -32,6 +32,7 @@ def bucket(cluster, scratch, user_namespaces):
         ["HEAD . denied 99", "POST uploadId lost 1", "POST uploadId gone 1", "PUT small lost 1"],
         ["POST uploadId unavailable 1", "POST uploadId blank 1"],
         ["GET list-type half 1", "PUT small aborted 1"],
+        ["DELETE . denied 99"],
         ["PUT . unconditional 99", "POST . unconditional 99"],
         pytest.param(["POST uploadId slow 99"], marks=pytest.mark.soak),
     ],
@@ -51,6 +52,12 @@ def test_an_upload_succeeds_on_a_gateway_that_makes_a_file_of_a_directory(bucket
     bucket.fail("PUT void/ flattened 1")
     assert bucket.plasmid("get", name, "-o", "s3://lab/calls").returncode == 0
     assert bucket.contents() == {"calls/a": b"1", "calls/void": b""}
+
+
+def test_a_keys_file_keeps_its_name_under_a_slash(bucket, here):
+    here.put(b"GATTACA", job=here.job("cohort"), key="s7/calls.vcf")
+    done = bucket.plasmid("get", "plasmid://cohort/s7/calls.vcf", "-o", "s3://lab/results/")
+    assert bucket.contents() == {"results/calls.vcf": b"GATTACA"}, done.stderr
 
 
 def test_an_upload_removes_an_object_whose_answers_were_all_lost(bucket, here, scratch):

@@ -384,7 +384,11 @@ def test_the_parts_of_a_save_that_never_ended_do_not_fill_the_disk(here, small_d
 
 
 @pytest.mark.parametrize("fate", ["goes on", "is cancelled"])
-def test_an_upload_takes_nothing_from_another_at_any_step(here, stepped, bucket, scratch, fate):
+@pytest.mark.parametrize("faults", [[], ["PUT . heedless 999"]], ids=["sound", "no conditions"])
+def test_an_upload_takes_nothing_from_another_at_any_step(
+    here, stepped, bucket, scratch, fate, faults
+):
+    bucket.fail(*faults)
     trees = [{"a": b"1", "b": b"1", "only-1": b"1"}, {"a": b"2", "b": b"2"}]
     slow_name, other_name = (
         datasets.put(here, write_tree(scratch / str(at), tree)) for at, tree in enumerate(trees)
