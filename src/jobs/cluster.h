@@ -64,7 +64,7 @@ class Cluster {
   Peers& peers = tools.transfer.peers();
   const Roster& roster = tools.transfer.roster();
   plasmid::Shares& shares = roster.shares();
-  Permits permits{tools.heap};
+  Permits permits{context, tools.heap};
   Uncounted uncounted{tools.lacking};
 
  private:

@@ -381,6 +381,8 @@ void Steward::flush() {
   const bool rests = is_founder_ && due == kNever && !needs_ticks();
   rests ? ListHook<Steward>::unlink() : enlist(agenda_.restless, *this);
   if (!is_flushed()) wake();
+  if (OwnerPort* port = due == kNever ? cluster_.tools.workers.at(share_.id)->owner() : nullptr)
+    port->forget_spent_probes();
 }
 
 Time Steward::deadline() const {

@@ -111,6 +111,10 @@ bool OwnerPort::from_owner(const wire::Message& message) {
   return true;
 }
 
+void OwnerPort::forget_spent_probes() {
+  std::erase_if(probes_, [](const auto& entry) { return entry.second.is_spent(); });
+}
+
 void OwnerPort::set_lacking(const wire::Lacking& lacking) {
   tools_.lacking -= std::exchange(lacking_, lacking);
   tools_.lacking += lacking;

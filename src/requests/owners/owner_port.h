@@ -25,6 +25,8 @@ class HolderProbe final : public ListHook<HolderProbe>, private Detector::Wait {
   // The holder has stored a copy, so the silence that was being counted is over.
   void on_stored();
   void on_link_lost();
+  // It has been answered, and knows nothing that the next would need.
+  bool is_spent() const { return !ListHook<HolderProbe>::is_linked() && failed_at_ == Time::min(); }
 
  private:
   // So that a repair begins as soon as a holder has been killed. The next probe stays open, so that
@@ -61,6 +63,8 @@ class OwnerPort {
   void on_timed_out(PeerId peer);
   void on_restarted(PeerId peer);
   void on_new_roster();
+  // A steward may probe every member once, and a node may have thousands of stewards.
+  void forget_spent_probes();
   // Tells the holders, and all who are waiting for an answer.
   void end();
 

@@ -268,7 +268,9 @@ Allocated Arrivals::try_start(Arrival& arrival) {
   if (const std::uint64_t lacking = lacking_for(arrival)) return short_of_bytes(lacking);
   if (store_.find(ref.id) == nullptr &&
       !store_.make_entries(1, arrival.heap_use(), HeapBudget::kFetchBytes)) {
-    return short_of_heap();
+    if (!arrival.may_go_elsewhere() || store_.has_more_to_evict()) return short_of_heap();
+    arrival.on_fetched(failure_here(ErrorCode::kStoreFull, Cause::kFull));
+    return {};
   }
   arrival.has_joined = store_.find(ref.id) != nullptr && !interrupted_.contains(ref.id);
   arrival.copy = store_.pin_or_add(ref);

@@ -90,6 +90,10 @@ class Arrivals {
       return is_primary() && offer.keep != wire::Keep::kPromoted && offer.follows_loss == 0 &&
              offer.is_handover == 0;
     }
+    // It is to be refused if it would have to wait, so that its owner asks another node.
+    bool may_go_elsewhere() const {
+      return !charge && (offer.keep == wire::Keep::kIfRoomy || offer.keep == wire::Keep::kIfItFits);
+    }
     // An orphan may have been dropped just as its owner came back. The next fetch finds out.
     bool must_start_again() const {
       return copy &&

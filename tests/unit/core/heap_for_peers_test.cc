@@ -1,4 +1,5 @@
 // What other nodes can make a node keep, when it has little heap.
+#include "jobs/permits.h"
 #include "unit/core_fixture.h"
 
 namespace plasmid {
@@ -37,6 +38,41 @@ TEST_F(HeapForPeers, AReaderKeepsToItsHoldersLimit) {
   for (std::size_t piece = 0; piece < open; ++piece) land(1, {.length = 8});
   EXPECT_THAT(take<wire::Grant>(sent_to(1)),
               SizeIs(testing::AllOf(testing::Gt(0), testing::Le(16))));
+}
+
+// The store has a spare entry, but the fetch needs heap too.
+TEST_F(HeapForPeers, ARepairThatCouldGoElsewhereIsRefusedAtOnceByAFullHeap) {
+  add_copy(ref_of(1, 8), true);
+  leave(0, 100 * kMiB);
+  for (const wire::Keep keep : {wire::Keep::kIfRoomy, wire::Keep::kIfItFits}) {
+    hear(1, encoded(wire::Offer{.ref = ref_of(2, 8), .keep = keep, .queue = wire::QueueId{7}}));
+    const auto refused = take<wire::Refused>(sent_to(1));
+    ASSERT_THAT(refused, SizeIs(1));
+    EXPECT_EQ(refused[0].failure.cause, Cause::kFull);
+  }
+  leave(100 * kMiB, kMiB);
+  hear(1, encoded(wire::Offer{
+              .ref = ref_of(2, 8), .keep = wire::Keep::kIfRoomy, .queue = wire::QueueId{7}}));
+  EXPECT_THAT(take<wire::Grant>(sent_to(1)), SizeIs(1));
+}
+
+TEST_F(HeapForPeers, RepairsThatWaitDoNotHoldUpAllOthersInAFullHeap) {
+  leave(0, 100 * kMiB);
+  jobs::Permits permits(core_.context(), core_.tools().heap);
+  std::deque<jobs::Permits::Permit> all;
+  int granted = 0;
+  for (std::size_t i = 0; i < 100; ++i) {
+    all.emplace_back(permits, [&, i] {
+      if (i > 1) all[i].give_back();
+      ++granted;
+    });
+    granted += all.back().ask(100 * kKiB) ? 1 : 0;
+  }
+  permits.flush();
+  EXPECT_EQ(granted, 2);
+  pass(kAskAfter);
+  permits.flush();
+  EXPECT_EQ(granted, 100);
 }
 
 TEST_F(HeapForPeers, ReportsForAnOwnerThatIsBehindAreTurnedAwayAndAskedForAgain) {
