@@ -35,14 +35,19 @@ RangeClaim::RangeClaim(Worker& worker, wire::Tag tag, const wire::In<wire::Claim
 // Adopted objects share their bytes, so a call whose objects are all here may fit whatever its sum.
 void RangeClaim::start() {
   bool is_all_here = true;
+  std::uint64_t unpinned = 0;  // Its pins of these may keep their room from others.
+  std::uint64_t shared = 0;
   for (const wire::ClaimedRanges& item : items_) {
     bytes_ = Store::add_footprint(bytes_, size_wanted(item));
-    const Copy* copy = is_all_here ? store_.find(item.ref.id) : nullptr;
-    is_all_here = copy != nullptr && copy->storage().has_room();
+    const Copy* copy = store_.find(item.ref.id);
+    is_all_here = is_all_here && copy != nullptr && copy->is_whole() && copy->is_in_memory();
+    if (copy == nullptr || !admission_.could_yield_room(*copy)) continue;
+    (copy->host().pins == 0 ? unpinned : shared) += copy->storage().extent.length;
   }
   if (!is_all_here && bytes_ > store_.capacity()) return reject(no_room(worker_.tools(), bytes_));
   worker_.tools().ticking.push_back(*this);
-  admission_.submit_for_worker(*this, bytes_);
+  is_all_here ? admission_.submit_local_read(*this, unpinned, shared)
+              : admission_.submit_for_worker(*this, bytes_ + unpinned + shared);
 }
 
 bool RangeClaim::is_worth_a_pin(const wire::ClaimedRanges& item) {

@@ -1,6 +1,7 @@
 """A call for ranges of several objects gets all its room at once, or holds none."""
 
 import functools
+import threading
 
 import pytest
 
@@ -108,3 +109,31 @@ def test_readers_of_a_shuffle_that_has_partly_spilled_all_finish(
         assert got == [piece[number:][:KIB] for piece in pieces]
 
     in_parallel(*(functools.partial(read, cluster.connect(), number) for number in range(8)))
+
+
+def test_a_put_is_not_starved_by_ranges_whose_views_overlap(start_cluster, background):
+    cluster = start_cluster(2, store="128MiB", full_timeout=30)
+    objects = put_spread(cluster, 1, 50 * MIB) | put_spread(cluster, 1, 100 * KIB)
+    ranges, wanted = ranges_of(objects, 100)
+    store, is_over = cluster.connect(0), threading.Event()
+    store.get_many(list(objects))
+
+    def read(reader: plasmid.Store, has_begun: threading.Event) -> None:
+        while not is_over.is_set():
+            views = reader.get_ranges(ranges)
+            assert views == wanted
+            is_over.wait(0.05)
+            has_begun.set()
+            is_over.wait(0.15)
+            del views
+
+    readers = []
+    try:
+        for _ in range(4):
+            has_begun = threading.Event()
+            readers.append(background(read, cluster.connect(0), has_begun))
+            assert has_begun.wait(PATIENCE_SECONDS)
+        store.free(store.put(bytes(90 * MIB)))
+    finally:
+        is_over.set()
+    assert [reader.result() for reader in readers] == [None] * 4
