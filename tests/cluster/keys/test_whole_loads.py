@@ -112,6 +112,16 @@ def test_what_full_stores_have_held_loads_in_as_many(start_cluster, scratch, siz
     assert loaded == {key: ref.size for key, ref in cluster.connect(0).keys(job).items()}
 
 
+@pytest.mark.xfail(reason="journal/bugs/saves-load-needs-room-on-its-own-node.md")
+def test_what_full_stores_have_held_loads_in_parts(start_cluster, here, scratch):
+    with here.job("cohort", copies=1) as job:
+        here.put_many([pattern(at, 20 * MIB) for at in range(2)], job=job, keys=["a", "b"])
+        here.save(job, scratch)
+    store = start_cluster(2, store="32MiB", full_timeout=0.3).connect(0)
+    for order in ((0, 1), (1, 0)):
+        store.end_job([store.load(scratch, part=(number, 2)) for number in order][-1])
+
+
 def test_a_part_that_is_run_again_needs_no_room_twice(start_cluster, scratch):
     store = start_cluster(1, store="32MiB", full_timeout=1).connect(0)
     with store.job("cohort", quota="13MiB") as job:
