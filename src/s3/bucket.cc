@@ -192,10 +192,10 @@ Result<std::optional<Object>> Bucket::find(const std::string& key) {
   if (!response) return fail(response.error());
   if (!is_success(*response)) return std::nullopt;
   const std::string length = response->header("content-length");
-  const Object said = with_settling({key, std::strtoull(length.c_str(), nullptr, 10),
-                                     nanoseconds_of(response->header("last-modified"), kHttpTime),
-                                     std::string(unquoted(response->header("etag")))},
-                                    *response);
+  Object said = with_settling({key, std::strtoull(length.c_str(), nullptr, 10),
+                               nanoseconds_of(response->header("last-modified"), kHttpTime),
+                               std::string(unquoted(response->header("etag")))},
+                              *response);
   if (said.size > 0 && tells_versions_apart(said.etag)) return said;
   std::optional<Object> listed;
   int others = 0;  // Not every server sorts its listings.

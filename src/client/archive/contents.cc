@@ -134,6 +134,7 @@ Result<> Contents::list_producers(ListedShuffle& shuffle, std::span<const Keyed>
 
 std::vector<const ToSave*> Contents::objects() const {
   std::vector<const ToSave*> all;
+  all.reserve(own_.size());
   for (const auto& [key, object] : own_) all.push_back(&object);
   for (const auto& [id, shuffle] : shuffles_) {
     for (const ToSave& object : shuffle.objects) all.push_back(&object);

@@ -68,6 +68,7 @@ Assignment choose(std::span<const ToPlace> objects, std::size_t nodes, std::uint
 
 std::vector<PlannedPack> packs_of(const SavedJob& saved) {
   std::vector<PlannedPack> packs;
+  packs.reserve(saved.packs.size());
   for (const SavedPack& pack : saved.packs) packs.push_back({&pack});
   for (std::size_t i = 0; i < saved.shuffles.size(); ++i) {
     std::uint64_t number = 1;
