@@ -35,6 +35,11 @@ std::vector<Result<Ref>> write_keys_together(const std::shared_ptr<Session>& ses
 Result<std::vector<Keyed>> name_given_objects(const std::shared_ptr<Session>& session, JobId job,
                                               std::span<const KeyWrite> writes, Deadline& deadline);
 
+// A put or scatter up to attach_keys(). Lists leave out the objects that are to get keys.
+std::vector<Result<Ref>> save_without_naming(Session& session, const Sources& sources,
+                                             std::span<const Address> homes,
+                                             const PutOptions& options);
+
 // A whole put or scatter.
 std::vector<Result<Ref>> save_with_keys(const std::shared_ptr<Session>& session,
                                         const Sources& sources, std::span<const Address> homes,

@@ -165,6 +165,10 @@ void NumbersCall::review() {
   waiter_.unlink();
   if (!first) return fail(not_sent(cluster_.catalog.failure()));
   worker_.open_puts().reserve(tag_, *first, ask_.count);
+  worker_.open_puts().unlisted().forget_the_freed([this](const ObjectId& id) {
+    return cluster_.shares.find(id.owner) == nullptr || cluster_.shares.is_freed(id);
+  });
+  worker_.open_puts().unlisted().add(ask_.unlisted_until, *first, ask_.count);
   wire::append(outbox(), wire::ShareNumbers{tag_, first->owner, first->number, copies});
   mark_answered();
 }

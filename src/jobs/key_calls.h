@@ -38,9 +38,13 @@ class WriteKeysCall final : public Request {
 
  private:
   void on_reply(const catalog::Reply& answer);
+  void end_naming();
 
   Buffer encoded_;
   std::vector<ObjectId> unnamed_;  // As far as this node knows.
+  bool are_given_;
+  std::vector<OwnerId> naming_;  // Their shares, until the catalog has answered.
+  const Time began_ = context_.now;
   catalog::Pending asked_;
 };
 

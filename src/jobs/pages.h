@@ -19,7 +19,7 @@ class Pages {
   // Sends the verdicts that are ready.
   void flush();
   void tick();
-  bool needs_ticks() const { return !lists_.empty(); }
+  bool needs_ticks() const { return !lists_.empty() || !put_off_.empty(); }
 
  private:
   struct List {
@@ -30,6 +30,14 @@ class Pages {
     Ticks silent_for = 0;
   };
 
+  struct PutOff {
+    PeerId node;
+    wire::AskRefs ask;
+    Time since;
+  };
+
+  bool must_wait_for_keys(Time since) const;
+  void answer(PeerId from, const wire::AskRefs& ask);
   void send(PeerId to, const wire::AskRefs& ask, bool is_settled);
   std::optional<Address> present_holder_of(const Record& record) const;
 
@@ -38,6 +46,7 @@ class Pages {
   const Directory& directory_;
   Roll& roll_;
   std::vector<List> lists_;
+  std::vector<PutOff> put_off_;
   bool was_complete_ = false;
 };
 

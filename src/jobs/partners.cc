@@ -31,13 +31,13 @@ Duration::rep paces_in(std::uint64_t bytes) {
 bool Partners::is_in_new_rack(const wire::RosterEntry& member,
                               std::span<const PeerId> counted) const {
   const Ring& ring = cluster_.roster.ring();
-  const bool keeps_own = !cluster_.context.draining;
-  if (ring.open_racks() <= counted.size() + (keeps_own ? 1 : 0)) return true;
-  return (member.rack != cluster_.context.settings.rack || !keeps_own) &&
-         std::ranges::none_of(counted, [&](PeerId other) {
-           const wire::RosterEntry* entry = ring.find(cluster_.peers.address(other));
-           return entry != nullptr && entry->rack == member.rack;
-         });
+  boost::container::small_vector<wire::Rack, 4> used;
+  if (!cluster_.context.draining) used.push_back(cluster_.context.settings.rack);
+  for (const PeerId other : counted) {
+    const wire::RosterEntry* entry = ring.find(cluster_.peers.address(other));
+    if (entry != nullptr && std::ranges::count(used, entry->rack) == 0) used.push_back(entry->rack);
+  }
+  return ring.open_racks() <= used.size() || std::ranges::count(used, member.rack) == 0;
 }
 
 // The one whose turn it is, or else the one with the least to do. Members beyond the partners are

@@ -90,6 +90,7 @@ bool Worker::on_request(const wire::Message& message) {
           },
           [&](const wire::In<wire::Put>& put) { return on_put(put); },
           [&](const wire::In<wire::Scatter>& scatter) { return on_scatter(scatter); },
+          [&](const wire::EndScatter& end) { on_end_scatter(end); },
           [&](const wire::Renew& renew) { return on_renew(renew); },
           [&](const wire::In<wire::Seal>& seal) { return on_seal(seal); },
           [&](const wire::In<wire::Verify>& ask) { return start<Verify>(ask.tag, ask.items); },
@@ -250,6 +251,13 @@ bool Worker::on_scatter(const wire::In<wire::Scatter>& scatter) {
   return earlier != nullptr || start<Scatter>(scatter.tag, scatter);
 }
 
+void Worker::on_end_scatter(const wire::EndScatter& end) {
+  const auto* call = end.checks_homes != 0 ? find_request<Scatter>(end.scatter) : nullptr;
+  const auto lost = call != nullptr ? call->lost_homes() : std::vector<wire::Outcome>();
+  if (lost.empty()) open_puts_.unlisted().end_scatter(end.scatter);
+  wire::append(outbox(), wire::Done{end.tag}, lost);
+}
+
 bool Worker::on_renew(const wire::Renew& renew) {
   auto* drafts = find_request<Drafts>(renew.tag);
   return drafts != nullptr && drafts->renew(renew.pages);
@@ -376,6 +384,7 @@ void Worker::on_cancel(wire::Tag tag) {
   if (Request* request = find_stable(requests_, tag)) request->cancel();
   requests_.erase(tag);
   open_puts_.cancel(tag);
+  open_puts_.unlisted().end_scatter(tag);
 }
 
 void Worker::on_ask_presence(const wire::AskPresence& ask) {
@@ -410,6 +419,8 @@ void Worker::end_owner() {
   if (!owner_) return;
   requests_.clear();
   open_puts_.abandon_all();
+  for (const auto& [share, numbers] : open_puts_.unlisted().take_unnamed())
+    tools_.jobs->frees().to_release().add(share, numbers.runs());
   owner_->end();
   owner_.reset();
 }

@@ -184,6 +184,7 @@ class Worker {
   bool on_put(const wire::In<wire::Put>& put);
   bool show_at_once(const wire::In<wire::Get>& get);
   bool on_scatter(const wire::In<wire::Scatter>& scatter);
+  void on_end_scatter(const wire::EndScatter& end);
   bool on_renew(const wire::Renew& renew);
   bool on_seal(const wire::In<wire::Seal>& seal);
   std::vector<wire::Outcome> make_primaries(std::span<const Pin> copies);

@@ -153,10 +153,14 @@ struct RefList {
 // if they need more than one copy.
 struct AskShare {
   static constexpr std::uint32_t kKind = 246;
+  static constexpr std::size_t kFirstSize = 32;
+  static constexpr Tag kUntilNamed = UINT64_MAX;
   Tag tag;
   JobId job;
   std::uint64_t copies;  // Zero: as many as the job has.
   std::uint64_t count;
+  // Lists leave them out until that Scatter has ended, or until WriteKeys has been answered.
+  Tag unlisted_until = 0;
 };
 
 // Answers AskShare.

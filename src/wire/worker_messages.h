@@ -99,6 +99,15 @@ struct Scatter {
   std::uint64_t is_for_draft = 0;
 };
 
+// The call has saved all that it can. Answered by Done, with a failure for each home that has since
+// restarted or gone silent, if it `checks_homes`. If there is none, its objects are now listed.
+struct EndScatter {
+  static constexpr std::uint32_t kKind = 840;
+  Tag tag;
+  Tag scatter;
+  std::uint64_t checks_homes = 0;
+};
+
 // Under the tag of an Allocate of one draft: replaces some of its whole huge pages with new ones,
 // which hold zeros. Answered by Done with one item, which fails if there are no pages to be had.
 //
@@ -425,7 +434,7 @@ struct Overview {
 using RequestKinds =
     Kinds<WorkerHello, Ping, Put, Scatter, Allocate, Seal, Get, Release, Push, Cancel, Sync,
           AskPresence, Close, Audit, Locate, Free, Stream, Next, NextFailures, Widen, Return, Adopt,
-          Throttle, Verify, Check, Renew, GetRange, ReadSpilled, ClaimRanges>;
+          Throttle, Verify, Check, Renew, GetRange, ReadSpilled, ClaimRanges, EndScatter>;
 using RepairRequestKinds = Kinds<Place, Replicate, AskCensus, Drain>;
 using ReplyKinds = Kinds<Done, Got, Streamed, Rejected, Holders, Census, Stats, Overview, Presence,
                          Undrained, Owners, SpilledBlock>;

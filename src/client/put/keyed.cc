@@ -90,9 +90,9 @@ void KeyedPut::save_the_rest() {
     homes.push_back(homes_[index]);
     keys.push_back(keys_[index]);
   }
-  std::vector<Result<Ref>> made = client_.scatter_joined(objects, homes, options);
   options.keys = std::move(keys);
   const Sources sources = Sources::each_joined(objects);
+  std::vector<Result<Ref>> made = save_without_naming(*session_, sources, homes, options);
   attach_keys(session_, options, made, deadline_, &sources);
   for (std::size_t i = 0; i < rest.size(); ++i) results_[rest[i]] = std::move(made[i]);
 }

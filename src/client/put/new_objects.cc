@@ -27,7 +27,8 @@ void ask_for_numbers(Call& call, std::size_t count, const Saving& saving) {
   // A Job from a cluster of one node says one copy, whatever the job itself has.
   const bool is_up_to_job = saving.asked_for < saving.copies ||
                             (wire::is_made_by_worker(saving.job) && saving.copies == 1);
-  call.send(wire::AskShare{0, saving.job, is_up_to_job ? 0 : saving.copies, count});
+  call.send(wire::AskShare{0, saving.job, is_up_to_job ? 0 : saving.copies, count,
+                           saving.unlisted_until});
 }
 
 Result<> take_numbers(Call& call, std::span<Ref> refs, const Address& node, Deadline& deadline) {
@@ -110,7 +111,9 @@ NewObjects::~NewObjects() {
 
 Saving Saving::of(const PutOptions& options) {
   if (const auto& job = options.job) {
-    return {job->id, std::max(options.copies, job->copies), job->label, options.copies};
+    const bool has_keys = options.key || !options.keys.empty();
+    return {job->id, std::max(options.copies, job->copies), job->label, options.copies,
+            has_keys ? wire::AskShare::kUntilNamed : 0};
   }
   return {options.detached ? kStandingJob : JobId{}, options.copies, {}, options.copies};
 }
@@ -313,6 +316,15 @@ void abandon_saved(Session& session, std::span<const Result<Ref>> results) {
     if (result) saved.push_back(result->id);
   }
   abandon(session, saved);
+}
+
+void abandon_those_at(Session& session, std::span<Result<Ref>> results, const Failure& failure) {
+  std::vector<ObjectId> lost;
+  for (Result<Ref>& result : results) {
+    if (result && result->home == failure.node)
+      result = fail(describe(failure, lost.emplace_back(result->id)));
+  }
+  abandon(session, lost);
 }
 
 void abandon(Session& session, std::span<const ObjectId> objects) {

@@ -23,6 +23,7 @@ struct Saving {
   std::uint32_t copies = 1;
   std::string label{};
   std::uint32_t asked_for = copies;  // By this call itself, and not by its job or a default.
+  wire::Tag unlisted_until = 0;      // See wire::AskShare.
 };
 
 inline constexpr std::uint32_t kDefaultCopies = 2;  // Of a job or a dataset.
@@ -37,6 +38,8 @@ Result<> name_in_job(Session& session, std::span<Ref> refs, const Saving& saving
 // Frees objects that this session has made, and does not wait.
 void abandon(Session& session, std::span<const ObjectId> objects);
 void abandon_saved(Session& session, std::span<const Result<Ref>> results);
+// Those whose home is the node that has failed. They get that error.
+void abandon_those_at(Session& session, std::span<Result<Ref>> results, const Failure& failure);
 
 // The objects that one put has sealed in a job, and whose refs its caller does not have yet. They
 // would outlast the session, so they are freed if that is closed or this is destroyed.

@@ -1,6 +1,4 @@
-// The calls that make objects: put and scatter.
-#include <fmt/core.h>
-
+// Saves the buffers of one put or scatter, at once or in steps.
 #include <algorithm>
 #include <array>
 #include <list>
@@ -58,7 +56,7 @@ class BatchWriter {
   std::optional<std::vector<Result<Ref>>> advance(const Wait* patience) {
     patience_ = patience;
     do {
-      if (!save_all()) return std::nullopt;
+      if (!save_all() || !end_scatter()) return std::nullopt;
     } while (start_again_with_booking());
     unclaimed_.claim(results_);
     return std::move(results_);
@@ -129,6 +127,27 @@ class BatchWriter {
     return true;
   }
 
+  // Has the node list the objects. With one copy, nothing else would notice that a home has failed
+  // since it took its own. False to pause.
+  bool end_scatter() {
+    if (!must_end_scatter_ || must_start_again_) return true;
+    const auto saved =
+        std::ranges::find_if(results_, [](const auto& it) { return it.has_value(); });
+    if (saved == results_.end()) return true;
+    const bool has_one_copy = copies_of((*saved)->id.owner) <= 1;
+    if (!has_one_copy && saving_.unlisted_until != watch_.tag()) return true;
+    if (!ending_) ending_.emplace(session_).send(wire::EndScatter{0, watch_.tag(), has_one_copy});
+    if (must_pause_for(*ending_)) return false;
+    const auto lost = ending_->wait_for<wire::Done>(deadline_, std::nullopt);
+    for (const auto& [none, failure] : lost.value_or(std::span<const wire::Outcome>())) {
+      must_start_again_ = attempts_ < kMostAttempts && !stopped_;
+      if (failure.is_silence()) homes_.give_up_on(failure.node, not_sent(failure), true, os::now());
+      abandon_those_at(session_, results_, failure);
+    }
+    ending_.reset();
+    return true;
+  }
+
   // The call must not wait for room while it holds any, so it gives all of it back.
   bool start_again_with_booking() {
     if (!std::exchange(must_start_again_, false)) return false;
@@ -178,6 +197,10 @@ class BatchWriter {
     // Even a job's single puts take part, so that jobs which fill a store with them are found out.
     const bool is_of_job = saving_.is_in_job() && saving_.job != kStandingJob;
     if (!is_local || !is_one_batch || saving_.copies > 1 || is_of_job) watch_.send(scatter, shares);
+    must_end_scatter_ = must_end_scatter_ ||
+                        (saving_.is_in_job() && homes_.size() > 1 && !(is_local && is_one_batch) &&
+                         session_.protocol() >= wire::kChecksSince);
+    if (must_end_scatter_ && saving_.unlisted_until == 0) saving_.unlisted_until = watch_.tag();
   }
 
   // A call that is interrupted, or whose node is silent, goes on to its waits, which fail at once.
@@ -385,57 +408,16 @@ class BatchWriter {
   const std::int64_t began_at_ns_ = os::wall_clock_ns();
   int attempts_ = 0;
   bool must_start_again_ = false;
+  bool must_end_scatter_ = false;
+  std::optional<Call> ending_;
 };
-
-std::vector<Result<Ref>> save_objects(const std::shared_ptr<Session>& session, Sources sources,
-                                      std::span<const Address> homes, const PutOptions& options) {
-  if (!keys_in(options).empty()) return save_with_keys(session, sources, homes, options);
-  return BatchWriter(*session, sources, homes, options).run();
-}
-
-Result<> check_one_node_each(std::size_t buffers, std::size_t nodes) {
-  if (buffers == nodes) return {};
-  return fail(
-      ErrorCode::kInvalidArgument,
-      fmt::format("scatter takes a node for each buffer, and got {} for {}", nodes, buffers));
-}
 
 }  // namespace
 
-std::vector<Result<Ref>> Client::scatter(std::span<const Bytes> buffers,
-                                         std::span<const Address> nodes,
-                                         const PutOptions& options) {
-  if (const auto fits = check_one_node_each(buffers.size(), nodes.size()); !fits) {
-    return {buffers.size(), Result<Ref>(fail(fits.error()))};
-  }
-  return save_objects(state_->session(options.wait), Sources::each_of(buffers), nodes, options);
-}
-
-std::vector<Result<Ref>> Client::put_many(std::span<const Bytes> buffers,
-                                          const PutOptions& options) {
-  const auto session = state_->session(options.wait);
-  const std::vector homes(buffers.size(), session->address());
-  return save_objects(session, Sources::each_of(buffers), homes, options);
-}
-
-Result<Ref> Client::put_joined(std::span<const Bytes> parts, const PutOptions& options) {
-  return std::move(put_many_joined({&parts, 1}, options).front());
-}
-
-std::vector<Result<Ref>> Client::put_many_joined(std::span<const std::span<const Bytes>> objects,
-                                                 const PutOptions& options) {
-  const auto session = state_->session(options.wait);
-  const std::vector homes(objects.size(), session->address());
-  return save_objects(session, Sources::each_joined(objects), homes, options);
-}
-
-std::vector<Result<Ref>> Client::scatter_joined(std::span<const std::span<const Bytes>> objects,
-                                                std::span<const Address> nodes,
-                                                const PutOptions& options) {
-  if (const auto fits = check_one_node_each(objects.size(), nodes.size()); !fits) {
-    return {objects.size(), Result<Ref>(fail(fits.error()))};
-  }
-  return save_objects(state_->session(options.wait), Sources::each_joined(objects), nodes, options);
+std::vector<Result<Ref>> save_without_naming(Session& session, const Sources& sources,
+                                             std::span<const Address> homes,
+                                             const PutOptions& options) {
+  return BatchWriter(session, sources, homes, options).run();
 }
 
 struct PendingPut::State {

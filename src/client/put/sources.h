@@ -1,6 +1,8 @@
 // The bytes of one call's objects: a buffer for each, or the parts of each.
 #pragma once
 
+#include <fmt/core.h>
+
 #include <cstdint>
 #include <span>
 
@@ -10,6 +12,13 @@
 #include "wire/worker_messages.h"
 
 namespace plasmid {
+
+inline Result<> check_one_node_each(std::size_t buffers, std::size_t nodes) {
+  if (buffers == nodes) return {};
+  return fail(
+      ErrorCode::kInvalidArgument,
+      fmt::format("scatter takes a node for each buffer, and got {} for {}", nodes, buffers));
+}
 
 class Sources {
  public:

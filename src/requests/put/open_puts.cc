@@ -50,6 +50,8 @@ void OpenPuts::abandon(OwnerId share, std::span<const std::uint64_t> numbers) {
     if (end({share, number})) unsaved.push_back(number);
   }
   std::ranges::sort(unsaved);
+  unlisted_.show(share, unsaved);
+  unlisted_.take_back(share, numbers);
   if (!unsaved.empty()) founder_.on_failed(share, unsaved);
 }
 

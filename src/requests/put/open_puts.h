@@ -8,6 +8,7 @@
 #include <span>
 
 #include "base/containers.h"
+#include "requests/put/unlisted.h"
 #include "wire/job_calls.h"
 
 namespace plasmid {
@@ -49,6 +50,8 @@ class OpenPuts {
   void abandon(OwnerId share, std::span<const std::uint64_t> numbers);
   void abandon_all();
 
+  Unlisted& unlisted() { return unlisted_; }
+
  private:
   struct Reserved {
     ObjectId first;
@@ -58,6 +61,7 @@ class OpenPuts {
   bool has(const ObjectId& id) const { return of(id.owner) && of(id.owner)->contains(id.number); }
 
   Founder& founder_;
+  Unlisted unlisted_;
   std::map<OwnerId, Set<std::uint64_t>> numbers_;
   std::map<wire::Tag, Reserved> reserved_;
   std::size_t reserved_after_sweep_ = 0;

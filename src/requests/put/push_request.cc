@@ -54,6 +54,8 @@ void PushRequest::on_done() {
   auto* scatter = order_->scatter != 0 ? worker_.find_request<Scatter>(order_->scatter) : nullptr;
   if (order_->keep == wire::Keep::kScattered) {
     for (PeerId last = kSelf; const PushOrder::Item& item : order_->items) {
+      if (item.failure.code == ErrorCode::kNodeUnreachable && scatter != nullptr)
+        scatter->on_failed_at(item.to);
       if (item.failure) continue;
       worker_.open_puts().on_stored(item.ref.id);
       if (scatter != nullptr && std::exchange(last, item.to) != item.to)

@@ -108,11 +108,38 @@ void Scatter::tick() {
 bool Scatter::has_lost_a_home() {
   if (is_sending() || worker_.backlog(wire::Replicate::kKind) == 0) return false;
   Lateness& lateness = transfer_.lateness();
-  for (auto& [home, watch] : holding_) {
+  for (auto& [home, state] : holding_) {
     if (lateness.is_silent(home) && lateness.is_known(home)) return true;
-    if (!watch) watch.emplace(lateness, home);
+    if (!state.watch) state.watch.emplace(lateness, home);
   }
   return false;
+}
+
+void Scatter::on_stored_at(PeerId home) {
+  std::optional<std::uint64_t>& life = holding_[home].life;
+  if (!life) life = transfer_.peers().incarnation(home);
+}
+
+void Scatter::on_failed_at(PeerId home) {
+  const auto found = holding_.find(home);
+  if (found != holding_.end() && !found->second.watch && home != kSelf)
+    found->second.watch.emplace(transfer_.lateness(), home);
+}
+
+// By what is known already. One that has only just failed might as well have done so afterwards.
+std::vector<wire::Outcome> Scatter::lost_homes() const {
+  std::vector<wire::Outcome> lost;
+  for (const auto& [home, state] : holding_) {
+    if (home == kSelf) continue;
+    const Address& address = transfer_.peers().address(home);
+    const std::optional<std::uint64_t> life = transfer_.peers().incarnation(home);
+    if (state.life && life && life != state.life) {
+      lost.push_back({0, {ErrorCode::kNodeUnreachable, Cause::kNoCopy, address}});
+    } else if (transfer_.detector().is_unreachable(home) || transfer_.lateness().is_silent(home)) {
+      lost.push_back({0, {ErrorCode::kNodeUnreachable, Cause::kSilent, address}});
+    }
+  }
+  return lost;
 }
 
 // A stopped worker must not keep its booking until others fail. A draft keeps all its room.

@@ -40,11 +40,19 @@ class Scatter final : public Request,
   }
   // A staged batch has been sealed, and has been stored or has failed.
   void on_sending() { ++sending_; }
-  void on_stored_at(PeerId home) { holding_.try_emplace(home); }
+  void on_stored_at(PeerId home);
+  void on_failed_at(PeerId home);
+  // Of those that have stored some of this attempt's objects.
+  std::vector<wire::Outcome> lost_homes() const;
   void on_sent();
   bool is_sending() const { return sending_ > 0; }
 
  private:
+  struct Home {
+    std::optional<std::uint64_t> life;  // That stored the first.
+    std::optional<Lateness::Watch> watch;
+  };
+
   void flush() override;
   void on_begun() override;
   void on_refused(const Error& error, bool is_victim) override;
@@ -59,7 +67,7 @@ class Scatter final : public Request,
   Watchlist watchlist_{transfer_, context_.now};
   std::vector<Address> unwatched_;  // Homes that are not in the watchlist yet.
   std::vector<PeerId> failed_;      // Failed destinations that the worker has yet to be told of.
-  std::map<PeerId, std::optional<Lateness::Watch>> holding_;  // Homes, in this attempt.
+  std::map<PeerId, Home> holding_;  // In this attempt.
   List<Drafts> drafts_;
   wire::CallNumber number_ = 0;
   wire::Tenant tenant_{};
