@@ -16,7 +16,7 @@ Status: fixed.
 **Cause.** Each chooser tried for new racks, and whatever ended the put counted only copies.
 
 **Fix.** `Replications` answers a put only once its primaries span the racks, or the planner has found no further rack that takes one. A forwarded put in too few racks goes that way too, and a rack that is not yet known counts as none.
-A repeated put may have no steward, so `MendCall` counts the racks of the nodes that have confirmed, and asks further ones. A drain looks on until it has a new rack, and a home counts racks and not nodes.
+A repeated put may have no steward, so `MendCall` counts the racks of the nodes that have confirmed, and asks further ones. Once one has cost a timeout, it asks only those that answer pings. A drain looks on until it has a new rack, and a home counts racks and not nodes.
 
 The planner had the same mistake twice. It gave up after four crowded nodes, and after 64 members of any rack. It now asks up to 64 that have not lately refused, and counts only members of unused racks.
 

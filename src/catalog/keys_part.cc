@@ -211,8 +211,10 @@ std::optional<KeysPart::Conflict> KeysPart::conflict_of(JobId job, Written recor
     const Record* found = find({job, key});
     const Ref& first =
         found != nullptr ? found->ref : records[wanted.emplace(key, index).first->second].ref;
-    if (first.size != record.ref.size || first.checksum != record.ref.checksum)
+    if (first.size != record.ref.size || first.checksum != record.ref.checksum ||
+        copies_of(record.ref.id.owner) > std::max<int>(copies_of(first.id.owner), 1)) {
       return Conflict{Outcome::kOtherBytes, {index, first, {}}};
+    }
     wanted.emplace(key, index);
     if (record.root_size == 0) continue;
     Root& root = roots.try_emplace(key.substr(0, record.root_size), Root{index}).first->second;

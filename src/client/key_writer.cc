@@ -197,9 +197,13 @@ Result<bool> KeyWriter::write_pages() {
 Result<> KeyWriter::settle_group(const wire::In<wire::Clashes>& reply) {
   if (reply.items.empty()) return settle_existing();
   const wire::Clash& clash = reply.items.front();
-  const std::string& key = writes_[std::min(clash.index, writes_.size() - 1)].key;
+  const KeyWrite& write = writes_[std::min(clash.index, writes_.size() - 1)];
+  const std::string& key = write.key;
   Error error = key_exists(key, clash.ref);
-  if (reply.outcome == Outcome::kOtherKeys) {
+  if (reply.outcome == Outcome::kOtherBytes && has_same_bytes(clash.ref, write.ref)) {
+    if (const auto may = check_copies_of_key(key, clash.ref, copies_of(write.ref.id.owner)); !may)
+      error = may.error();
+  } else if (reply.outcome == Outcome::kOtherKeys) {
     error.message = fmt::format(
         "\"{}\" already has another set of files; free all the keys at and under it to use it "
         "again",

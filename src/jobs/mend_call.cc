@@ -74,6 +74,12 @@ std::vector<wire::Rack> MendCall::racks_of(std::span<const Address> nodes) const
   return racks;
 }
 
+bool MendCall::answers(const Address& partner) const {
+  return partner == context_.settings.self ||
+         (partners_.contains(partner) &&
+          !transfer_.lateness().is_silent(cluster_.peers.id_of(partner)));
+}
+
 // The steward may be dead, so this call counts the racks itself.
 void MendCall::seek_further_rack(Item& item) const {
   const Ring& ring = cluster_.roster.ring();
@@ -81,7 +87,7 @@ void MendCall::seek_further_rack(Item& item) const {
   item.further.reset();
   if (item.lacking > 0 || context_.settings.rack == wire::Rack{} ||
       used.size() >= std::min(item.copies, ring.open_racks()) ||
-      item.refusers.size() >= kMostMendRefusals || item.failures >= kMostMendRetries) {
+      item.refusers.size() >= kMostMendRefusals) {
     return;
   }
   ring.walk(item.holders.empty() ? context_.settings.self : item.holders.front(),
@@ -89,7 +95,8 @@ void MendCall::seek_further_rack(Item& item) const {
               const wire::RosterEntry& member = ring.members()[place];
               if (member.health == wire::Health::kUp && member.is_unheard == 0 &&
                   std::ranges::count(used, member.rack) == 0 &&
-                  std::ranges::count(item.refusers, member.address) == 0) {
+                  std::ranges::count(item.refusers, member.address) == 0 &&
+                  (item.failures == 0 || answers(member.address))) {
                 item.further = member.address;
               }
               return item.further.has_value();
@@ -107,6 +114,12 @@ void MendCall::start() {
     job.has_named_copies = copies_of(item.ref.id.owner) != job.copies ? 1 : 0;
     jobs.describe(wire::route_of(item.ref), job, cluster_.catalog.position());
     jobs.frees().to_check().add(item.ref.id.owner);
+  }
+  if (const Ring& ring = cluster_.roster.ring(); ring.open_racks() > 1) {
+    for (const Ring::Place place : ring.partners_of(context_.settings.self)) {
+      const Address& partner = ring.members()[place].address;
+      partners_.try_emplace(partner, transfer_.lateness(), cluster_.peers.id_of(partner));
+    }
   }
   flush();
 }
@@ -172,10 +185,8 @@ void MendCall::on_placed(Item& item, const Address& taker, const Failure& failur
       failure.code == ErrorCode::kObjectLost || failure.code == ErrorCode::kObjectCorrupt;
   if (item.is_over() || (is_of_source && ++item.retries <= kMostMendRetries)) return;
   (failure ? item.refusers : item.holders).push_back(taker);
-  if (item.lacking == 0) {
-    if (failure && failure.code != ErrorCode::kStoreFull) ++item.failures;
-    return seek_further_rack(item);
-  }
+  if (failure && failure.code != ErrorCode::kStoreFull) ++item.failures;
+  if (item.lacking == 0) return seek_further_rack(item);
   std::erase(item.takers, taker);
   if (failure && item.takers.size() >= item.lacking && failure.code != ErrorCode::kObjectFreed)
     return;

@@ -5,6 +5,7 @@
 // object already hashes it again. The steward hears of them as of any copy, and demotes a surplus.
 #pragma once
 
+#include <map>
 #include <memory>
 #include <vector>
 
@@ -38,7 +39,7 @@ class MendCall final : public Request, private Deferred {
     // Once none is lacking: the next node to ask in a rack that the holders leave out.
     std::optional<Address> further{};
     std::size_t copies = 0;
-    int failures = 0;  // Of such nodes, for another reason than room.
+    int failures = 0;  // Of any node, for another reason than room.
     int retries = 0;
     Failure outcome{};
   };
@@ -46,6 +47,7 @@ class MendCall final : public Request, private Deferred {
   void flush() override;
   void choose_takers(Item& item, const Ref& twin);
   std::vector<wire::Rack> racks_of(std::span<const Address> nodes) const;
+  bool answers(const Address& partner) const;
   void seek_further_rack(Item& item) const;
   bool has_copy_here(Item& item);
   void place();
@@ -57,6 +59,8 @@ class MendCall final : public Request, private Deferred {
   std::vector<Item> items_;
   std::shared_ptr<PushOrder> order_;
   std::vector<std::size_t> ordered_;  // For each of its items, the index in `items_`.
+  // In other racks. Once one node has cost a timeout, only those that answer their pings are asked.
+  std::map<Address, Lateness::Watch> partners_;
   Time waits_until_ = kNever;
 };
 

@@ -70,8 +70,8 @@ struct Clashes {
     kAllWritten,
     kSomeExisted,  // With the same bytes. The others are written.
     // These write nothing. The one item counts from the group's first record.
-    kOtherBytes,
-    kOtherKeys,  // That record's root has some other set of keys. The item has one of their refs.
+    kOtherBytes,  // Or the same, with fewer copies.
+    kOtherKeys,   // That record's root has some other set of keys. The item has one of their refs.
   };
 
   Tag tag;

@@ -387,7 +387,15 @@ Result<> Attempt::examine(const Keyed& first, Steps& steps) {
 
 // The same pieces take the place of the winner's, but only in the groups that have a loss.
 Result<> Attempt::mend(Steps& steps) {
-  if (std::ranges::count(winner_->is_sound, false) == 0) return {};
+  // Only another rerun frees packs, when it has mended them.
+  const auto unless_freed = [](const Error& error) {
+    return error.code == ErrorCode::kObjectFreed ? Result<>() : fail(error);
+  };
+  if (std::ranges::count(winner_->is_sound, false) == 0) {  // They were, at this attempt's start.
+    std::vector<Ref> all = packs_in(winner_->rows);
+    if (winner_->key.ref.size > 0) all.push_back(winner_->key.ref);
+    return probe(all, steps).or_else(unless_freed);
+  }
   Rows rows = own_rows();
   std::vector<Ref> replaced;
   for (std::size_t group = 0; group < rows.size(); ++group) {
@@ -398,9 +406,7 @@ Result<> Attempt::mend(Steps& steps) {
     }
   }
   const Result<std::optional<Keyed>> rival = offer(rows, winner_->key.ref.id, steps);
-  // Only another rerun frees packs.
-  if (!rival)
-    return rival.error().code == ErrorCode::kObjectFreed ? Result<>() : fail(rival.error());
+  if (!rival) return unless_freed(rival.error());
   if (!*rival && !replaced.empty()) std::ignore = client_->free(replaced, steps.wait(kTimeToTidy));
   return {};
 }

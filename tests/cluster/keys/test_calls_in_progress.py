@@ -58,7 +58,7 @@ def test_a_list_has_what_keys_name_and_no_loser(here, there, background):
 
 
 PUT = "print(*store.put_many([mine] * 3, job=job, keys=['a', 'b', 'c']))"
-WRITE = "print(store.write_shuffle(shuffle, 0, [(partition, mine) for partition in range(3)]))"
+WRITE = "print(store.write_shuffle(store.shuffle(job, 's', 1, 3), 0, enumerate([mine] * 3)))"
 
 
 @pytest.fixture
@@ -71,24 +71,24 @@ def at_every_step(start_cluster, start_worker, scratch, monkeypatch):
         store = cluster.connect(1)
         preload = str(build_preload("stop_at_send.cc", scratch))
         script = f"""
-            store, mine = plasmid.connect(sys.argv[1]), b"first" * 100_000
-            (job,) = store.jobs()
-            shuffle = store.shuffle(job, "s", 1, 3)
-            os.environ["STOP_AT_SEND"] = sys.argv[2]
             try:
+                store, mine = plasmid.connect(sys.argv[1]), b"first" * 100_000
+                (job,) = store.jobs()
                 {call}
             except (plasmid.NodeUnreachable, plasmid.ObjectLost, plasmid.KeyExists):
                 pass
             os._exit(0)
         """
-        for step in itertools.count():
+        for step in itertools.count(0, 2):
             job = store.job(f"step {step}", copies=2, detached=True)
             with monkeypatch.context() as patch:
                 patch.setenv("LD_PRELOAD", preload)
-                worker = start_worker(script, cluster.nodes[0].socket, step)
+                patch.setenv("STOP_AT_STEP", str(step))
+                patch.setenv("STOPPED", str(scratch / str(step)))
+                worker = start_worker(script, cluster.nodes[0].socket)
             flags = os.WSTOPPED | os.WEXITED | os.WNOWAIT
             if os.waitid(os.P_PID, worker.pid, flags).si_code != os.CLD_STOPPED:
-                assert worker.wait() == 0 and step >= 4, worker.stderr.read()
+                assert worker.wait() == 0 and step >= 10, worker.stderr.read()
                 return
             if fault == "kill":
                 worker.kill()

@@ -328,7 +328,9 @@ def test_a_save_leaves_out_a_shuffle_that_is_freed_at_any_step(here, stepped, sc
 
 def test_an_object_that_gets_its_key_during_a_save_has_only_that(here, stepped, scratch):
     job = here.job("cohort")
-    put = stepped("store.put(b'GATTACA', job=store.jobs()[0], key='calls')", STOP_AT_SENDS="1")
+    made = "store.put(b'GATTACA', job=(job := store.jobs()[0]))"  # A keyed put would not be listed.
+    call = f"ref = {made}; plasmid._native.replace_key(store, job, 'calls', ref, ref)"
+    put = stepped(call, STOP_AT_SENDS="1")
     while not here.refs(job):
         assert put.take()
     save = stepped(f"store.save(*store.jobs(), '{scratch}/place')")

@@ -53,6 +53,16 @@ def test_files_get_all_their_keys_or_none(here, there, put):
     wait_until_only_named(here, job)
 
 
+def test_files_that_would_need_more_copies_of_a_key_write_no_other(here, scratch):
+    job = here.job("cohort", copies=1)
+    (path := scratch / "calls").write_text("A")
+    first = here.put(b"A", job=job, key="calls")
+    with pytest.raises(plasmid.InvalidArgument, match="cannot get 2"):
+        put_files(here, job, ["done", "calls"], [path] * 2, 2)
+    assert here.keys(job) == {"calls": first}
+    assert put_files(here, job, ["done", "calls"], [path] * 2, 1)[1] == first
+
+
 def test_of_two_outputs_of_several_requests_one_appears_and_all_at_once(cluster, put, background):
     watcher = cluster.connect(2)
     job = watcher.job("cohort")

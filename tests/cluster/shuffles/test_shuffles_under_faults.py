@@ -193,6 +193,26 @@ def test_a_rerun_needs_room_only_for_what_is_lost(start_cluster):
         assert [view for _, view in store.read_shuffle(shuffle, partition)] == pieces
 
 
+def test_a_rerun_raises_if_the_winners_pieces_are_lost_while_it_runs(start_cluster):
+    cluster = start_cluster(3, store="32MiB", timeout=TIMEOUT)
+    store = cluster.connect(0)
+    shuffle = store.shuffle(store.job("j", copies=1), "s", 1, 1, nodes=cluster.names[1:2])
+    written = [(0, bytes([number]) * 1024 * KIB) for number in range(10)]
+    assert store.write_shuffle(shuffle, 0, written) is True
+
+    def pieces():
+        yield from written[:9]
+        room = 32 * 1024 * KIB - store.stats()["store_primary_bytes"]
+        store.free(store.put_many([bytes(64 * KIB)] * (room // (64 * KIB) - 24)))  # It evicts.
+        cluster.nodes[1].restart()
+        yield written[9]
+
+    with pytest.raises(plasmid.ObjectLost):
+        store.write_shuffle(shuffle, 0, pieces())
+    assert store.write_shuffle(shuffle, 0, written) is False
+    assert list(store.read_shuffle(shuffle, 0)) == written
+
+
 def test_a_loss_in_a_shuffle_is_accepted_unless_it_is_of_pieces(start_cluster):
     cluster = start_cluster(3, timeout=TIMEOUT)
     store, doomed = cluster.connect(0), cluster.connect(1)
