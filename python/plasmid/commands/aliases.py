@@ -22,8 +22,8 @@ _TRIES = 5
 class Alias:
     """`path` leads to `copy`. It is `copy` itself if another copy or user has the name."""
 
-    def __init__(self, source: str, copy: str) -> None:
-        digest = hashlib.sha256(os.fsencode(source)).hexdigest()[:24]
+    def __init__(self, use: str, copy: str) -> None:
+        digest = hashlib.sha256(use.encode()).hexdigest()[:24]
         self._directory = f"{_PARENT}/plasmid-input-{os.geteuid()}-{digest}"
         self._target, name = os.path.split(copy)
         self._lock: int | None = None

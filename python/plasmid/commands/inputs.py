@@ -72,7 +72,7 @@ class Inputs:
                     complain(snapshot.note)
                 path, is_master = snapshot.path, bool(snapshot.note) and not is_stored(source)
             wants_alias = args.job is not None and not is_master
-            self.paths[name] = self._alias(source, path) if wants_alias else path
+            self.paths[name] = self._alias(args, name, path) if wants_alias else path
 
     def _copy_keys(self, name: str, url: str, spool: Path) -> str:
         """A private, read-only copy, under its key's last name."""
@@ -82,12 +82,13 @@ class Inputs:
         self._copied |= _versions(path)
         return os.fspath(path)
 
-    def _alias(self, source: str, path: str) -> str:
+    def _alias(self, args: argparse.Namespace, name: str, path: str) -> str:
+        """A step is known by its outputs' keys. A load changes its job's id, but not the label."""
         from plasmid.commands.aliases import Alias  # Other runs start without its imports.
 
         if path not in self._aliases:
-            name = self._by_id(source) if is_stored(source) else os.path.abspath(source)
-            self._aliases[path] = Alias(name, path)
+            step = ascii([args.job.label, name, *sorted(key for key, _ in args.output)])
+            self._aliases[path] = Alias(step, path)
             self._held.callback(self._aliases[path].close)
         return self._aliases[path].path
 

@@ -102,19 +102,30 @@ def test_an_input_from_keys_stays_for_descendants_and_is_checked(plasmid, here, 
 def test_a_retry_on_another_node_sees_its_inputs_at_the_same_paths(plasmid, here, job, scratch):
     write_tree(scratch / "ref", {"genome": b"GATTACA"})
     here.put(b"ACGT", job=job, key="reads")
+    sam = scratch.name  # Other runs of this test share /tmp.
     inputs = "-s", "R=ref", "-i", f"P={datasets.put(here, scratch / 'ref')}"
-    step = "run", "--job", "cohort", *inputs, "-i", "K=plasmid://cohort/reads", "-o", "sam=out"
+    step = "run", "--job", "cohort", *inputs, "-i", "K=plasmid://cohort/reads", "-o", f"{sam}=out"
     script = "echo {R} {P} {K} >out; cat {R}/genome {P}/genome {K}"
     for node in range(3):
         assert plasmid(*step, "--", "sh", "-c", script, node=node) == "GATTACAGATTACAACGT"
     assert not any(
-        Path(path).parents[1].exists() for path in saved(here, job)["sam"].decode().split()
+        Path(path).parents[1].exists() for path in saved(here, job)[sam].decode().split()
     )
+
+
+def test_a_steps_paths_do_not_depend_on_other_steps(plasmid, here, job, cluster, scratch):
+    here.put(b"ACGT", job=job, key="index")
+    step = "run", "--job", "cohort", "-i", "K=plasmid://cohort/index"
+    inner = *step, "--socket", cluster.nodes[0].socket, "-o", f"{scratch.name}=out"
+    inner = *inner, "--", "sh", "-c", "echo $K >out"
+    plasmid(*step, "-o", "other=out", "--", PROGRAM, *inner)
+    plasmid(*inner)
 
 
 def test_a_path_that_another_copy_or_user_has_is_not_used(plasmid, cluster, scratch):
     write_tree(scratch / "ref", {"genome": b"GATTACA"})
-    step = "run", "--job", "cohort", "-s", "R=ref", "--", "sh", "-c"
+    (scratch / "out").touch()
+    step = "run", "--job", "cohort", "-s", "R=ref", "-o", f"{scratch.name}=out", "--", "sh", "-c"
     show = *step, "echo $R; cat $R/genome"
     waiting = PROGRAM, step[0], "--socket", cluster.nodes[0].socket, *step[1:], "echo $R; read _"
     pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "text": True, "cwd": scratch}
