@@ -28,10 +28,11 @@ from variants import Calls, Index, Sizes
 import plasmid
 
 NODES, WORKERS = 4, 2
-SPREAD = ray.remote(scheduling_strategy="SPREAD", retry_exceptions=True)
+SPREAD = ray.remote(scheduling_strategy="SPREAD")
 
 
-@SPREAD
+# With one copy, a write raises if another machine takes its earlier pieces with it.
+@ray.remote(scheduling_strategy="SPREAD", retry_exceptions=[plasmid.ObjectLost])
 def align(sizes: Sizes, index: plasmid.Ref, shuffle: plasmid.Shuffle, batch: int) -> None:
     store = plasmid.tasks.connection()
     tables = variants.align(sizes, store.get_value(index), batch)
