@@ -9,7 +9,7 @@ from collections.abc import AsyncIterator, Callable, Sized
 from concurrent.futures import Future
 from typing import Any, TypeVar
 
-from plasmid import Scope, Store, _native, threads
+from plasmid import Scope, Store, _native, ref_guard, threads
 from plasmid.errors import Cancelled, Error, InvalidArgument, Timeout
 
 T = TypeVar("T")
@@ -71,8 +71,10 @@ class Listener:
                 raise for_each_of(inputs, Cancelled("an exception has ended the call's scope"))
             return self.queue.finish(number, scope)
         except asyncio.CancelledError:
-            if not self.queue.give_up(number):
-                await self._report_of(number)  # It has the caller's buffers until then.
+            while not self.queue.give_up(number):  # It has the caller's buffers until its end.
+                with contextlib.suppress(asyncio.CancelledError):
+                    await self._report_of(number)
+                    break
             raise
         finally:
             self.queue.give_up(number)
@@ -142,6 +144,7 @@ class Listener:
         def work(outcome: Future[T] = outcome) -> None:
             if outcome.set_running_or_notify_cancel():
                 try:
+                    context.run(ref_guard.serve_current_task)
                     outcome.set_result(context.run(ticket.run, call))
                 except BaseException as error:
                     outcome.set_exception(error)

@@ -103,3 +103,23 @@ def test_a_write_lets_go_of_its_buffers_before_it_ends(cluster, here):
             await store.scatter([memoryview(file)], [cluster.names[1]], 0.5)
 
     asyncio.run(main())
+
+
+def test_a_write_lets_go_of_its_buffers_however_often_it_is_cancelled(cluster, here):
+    store = AsyncStore(here)
+
+    async def write():
+        with mmap.mmap(-1, 4096) as file:
+            await store.scatter([memoryview(file)], [cluster.names[1]])
+
+    async def main():
+        for _ in range(20):
+            task = asyncio.create_task(write())
+            await asyncio.to_thread(wait_until, lambda: here.stats()["objects"], "it has begun")
+            while not task.done():
+                task.cancel()
+                await asyncio.sleep(0)
+            assert task.cancelled()
+
+    with frozen(cluster.nodes[1]):
+        asyncio.run(main())

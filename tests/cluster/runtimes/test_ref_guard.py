@@ -257,3 +257,10 @@ def test_a_greenlet_that_no_task_has_started_is_not_guarded(here, job):
     worker.switch(job=job)
     assert use_as_a_ref(ref) and greenlet.greenlet(use_as_a_ref).switch(ref)
     assert here.get_value(worker.switch("A")) == "A"
+
+
+def test_a_ref_that_a_task_makes_through_an_async_store_is_its_own(here, job):
+    async def make():
+        return await plasmid.aio.AsyncStore(here).run(lambda: here.put(b"A"))
+
+    assert here.get_value(plasmid.task(lambda: use_as_a_ref(asyncio.run(make())))(job=job)) is True
