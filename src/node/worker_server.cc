@@ -83,7 +83,8 @@ void WorkerServer::accept(os::Fd socket) {
   if (!file || !for_mapping) return log::warn("worker_refused", explain(Cause::kNoDescriptors));
 
   options_.oom_guard.rank_worker(worker.pid);
-  const OwnerId id = core_.add_worker(worker.pid);
+  // A worker in another PID namespace has no id here, and zero stands for the node itself.
+  const OwnerId id = core_.add_worker(worker.pid != 0 ? worker.pid : -1);
   Connection& connection = find_or_make(connections_, id, *this, id);
   connection.socket = {poller_, std::move(socket), connection};
   connection.store_file = std::move(file);

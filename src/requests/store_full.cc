@@ -21,6 +21,7 @@ std::string name_of(const WorkerTools& tools, OwnerId owner) {
   if (const Share* share = tools.transfer.roster().shares().find(owner))
     return tools.jobs->ledger().name_of(share->job);
   if (const Worker* worker = find_stable(tools.workers, owner)) {
+    if (worker->process() < 0) return "workers in other containers";
     return worker->process() == 0 ? "datasets" : fmt::format("process {}", worker->process());
   }
   const Address& node =

@@ -135,15 +135,16 @@ json describe(const Snapshot::Owner& owner, const wire::Key& key) {
 
 json describe(const Snapshot::Worker& worker, const wire::Key& key) {
   return {{"owner", label_of(worker.id, key)},
-          {"pid", worker.process},
+          {"pid", std::max(worker.process, 0)},
           {"process", os::process_name(worker.process)},
           {"view_bytes", worker.view_bytes},
           {"draft_bytes", worker.draft_bytes}};
 }
 
 json describe(const Snapshot::Wait& wait, const wire::Key& /*key*/) {
-  return {{"pid", wait.process},
-          {"process", wait.process == 0 ? "the node" : os::process_name(wait.process)},
+  const char* const unnamed = wait.process == 0 ? "the node" : "a worker in another container";
+  return {{"pid", std::max(wait.process, 0)},
+          {"process", wait.process <= 0 ? unnamed : os::process_name(wait.process)},
           {"call", wait.call},
           {"objects", wait.objects},
           {"seconds", in_seconds(wait.length)},

@@ -5,6 +5,7 @@ import json
 import os
 import re
 import signal
+import subprocess
 import tempfile
 import urllib.request
 from pathlib import Path
@@ -13,9 +14,11 @@ import kubernetes_validate
 import pytest
 import yaml
 
+import plasmid
 import pods
 from plasmid_bench import network
-from support import ROOT, run, wait_until
+from support import MIB, PROGRAM, ROOT, run, wait_until
+from watching import running
 
 HELM = ROOT / ".venv/helm/bin/helm"
 SMALL = ["node.store=64MiB", "node.spill=64Mi", "node.extraArgs={--timeout=10m}"]
@@ -146,3 +149,27 @@ def test_workers_share_files_and_keys_through_an_eviction_and_restarts(release):
     pod = release.specs["DaemonSet"]  # As by `kubectl exec`.
     release.finish(pod, pod["containers"][0] | {"args": ["plasmid", "stop", "--all"]}, 1)
     assert nodes[1].wait() == 0
+
+
+@pytest.mark.parametrize("patience", ["1s", "10m"])
+def test_a_node_in_a_pod_does_not_take_its_workers_for_itself(scratch, background, patience):
+    pod, socket = ["unshare", "--pid", "--mount-proc", "--kill-child"], f"{scratch}/node.sock"
+    if run(*pod, "true").returncode != 0:
+        pytest.skip("cannot make a PID namespace")
+    options = f"--socket={socket}", "--store=16MiB", f"--full-timeout={patience}"
+    node = *pod, PROGRAM, "node", "--listen=127.0.0.1:0", *options
+    with (
+        running(*node, stderr=subprocess.PIPE, text=True) as process,
+        contextlib.ExitStack() as end,
+    ):
+        end.callback(process.kill)  # unshare ignores SIGTERM.
+        assert any("event=ready" in line for line in process.stderr)
+        with plasmid.Store(socket) as store, plasmid.Store(socket) as other:
+            view = store.get(store.put(bytes(12 * MIB)))
+            waiting = background(other.put, bytes(8 * MIB))
+            if patience == "1s":
+                assert "MiB of workers in other containers" in str(waiting.exception())
+            else:
+                status = PROGRAM, "status", "--socket", socket
+                wait_until(lambda: "in another container" in run(*status).stdout, "it is listed")
+            view.release()
