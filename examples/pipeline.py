@@ -14,6 +14,7 @@ import sys
 import threading
 import time
 from collections.abc import Callable, Iterator
+from typing import Any
 
 # Ray reads these as it is imported: stay on loopback, send no statistics, and find variants.
 os.environ.update(RAY_ENABLE_WINDOWS_OR_OSX_CLUSTER="0", RAY_USAGE_STATS_ENABLED="0")
@@ -29,10 +30,11 @@ import plasmid
 
 NODES, WORKERS = 4, 2
 SPREAD = ray.remote(scheduling_strategy="SPREAD")
-
-
 # With one copy, a write raises if another machine takes its earlier pieces with it.
-@ray.remote(scheduling_strategy="SPREAD", retry_exceptions=[plasmid.ObjectLost])
+LOST: Any = [plasmid.ObjectLost]
+
+
+@ray.remote(scheduling_strategy="SPREAD", retry_exceptions=LOST)
 def align(sizes: Sizes, index: plasmid.Ref, shuffle: plasmid.Shuffle, batch: int) -> None:
     store = plasmid.tasks.connection()
     tables = variants.align(sizes, store.get_value(index), batch)
