@@ -12,7 +12,7 @@ Status: fixed.
 
 **Cause.** In that order: the columns were hashed in the order of `by`, which Python salts. `concat` dropped what it had taken. Arrow keeps an evenly spaced index as a note in the schema, which each piece got whole. And PyArrow 27's `take` misplaces such a slice.
 
-**Fix.** A set is sorted. `concat` gives its pieces back to the read when that raises. An evenly spaced index that has a name becomes a column, and one that has none is dropped, as by PyArrow's `take`. Deep columns are rebuilt with no slice in them.
+**Fix.** A set is sorted. `concat` gives its pieces back to the read when that raises. An evenly spaced index that has a name becomes a column, and one that has none is dropped, as by PyArrow's `take`. So is one that some producer's filter had already dropped. Deep columns are rebuilt with no slice in them.
 `concat_arrays` was the first choice for that, but random tables showed that it fails on slices of dense unions.
 
 **Test.** `test_random_tables_keep_their_rows_and_equal_keys_meet`, `test_a_set_of_columns_is_sorted`, `test_concat_has_all_rows_when_a_read_goes_on_after_an_error` and `test_no_row_gets_the_index_label_of_another`.

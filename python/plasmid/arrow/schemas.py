@@ -9,6 +9,7 @@ import pyarrow as pa
 
 from plasmid.errors import InvalidArgument
 
+_ADDED = "plasmid_index"  # In pandas' notes: the column that has been made of a range.
 _NUMBERS = {
     "integers": pa.types.is_integer,
     "floats": pa.types.is_floating,
@@ -45,7 +46,7 @@ def with_named_index(table: pa.Table) -> pa.Table:
     field = "__index_level_0__" if name in table.column_names else name
     types = {"pandas_type": "int64", "numpy_type": "int64", "metadata": None}
     notes["columns"].append({"name": name, "field_name": field, **types})
-    notes["index_columns"] = [field]
+    notes |= {"index_columns": [field], _ADDED: field}
     return _with_pandas(table.append_column(field, pa.array(labels)), notes)
 
 
@@ -56,6 +57,8 @@ def join(tables: list[pa.Table]) -> pa.Table:
             tables = indexed
     if all(table.schema.equals(tables[0].schema) for table in tables):
         return without_range_index(pa.concat_tables(tables))
+    common = set.intersection(*({*table.column_names} for table in tables))
+    tables = [_without_added_index(table, common) for table in tables]
     _refuse_differences([table.schema for table in tables])
     for name in tables[0].column_names:
         kinds = [table[name].type for table in tables if table[name].type != pa.null()]
@@ -65,9 +68,32 @@ def join(tables: list[pa.Table]) -> pa.Table:
         joined = pa.concat_tables(tables, promote_options="permissive")
     except (pa.ArrowInvalid, pa.ArrowTypeError, pa.ArrowNotImplementedError) as error:
         raise InvalidArgument(f"the producers' columns have no type in common: {error}") from None
-    # A narrower piece's notes would have pandas narrow the columns again.
-    widest = next((it for it in tables if it.schema.equals(joined.schema)), tables[0])
-    return without_range_index(joined.replace_schema_metadata(widest.schema.metadata))
+    return without_range_index(_with_widest_notes(joined, [table.schema for table in tables]))
+
+
+def _without_added_index(table: pa.Table, common: set[str]) -> pa.Table:
+    """Another producer's filter has dropped that index, as PyArrow's would have for all."""
+    notes = table.schema.pandas_metadata or {}
+    if (field := notes.pop(_ADDED, None)) is None or field in common:
+        return table
+    notes["columns"] = [note for note in notes["columns"] if note["field_name"] != field]
+    return _with_pandas(table.drop_columns(field), notes | {"index_columns": []})
+
+
+def _with_widest_notes(joined: pa.Table, schemas: list[pa.Schema]) -> pa.Table:
+    """A narrower piece's note of a column would have pandas narrow it again."""
+    if (notes := joined.schema.pandas_metadata) is None:
+        return joined
+    for note in notes["columns"]:
+        if (name := note.get("field_name")) not in joined.column_names:
+            continue
+        kind = joined.field(name).type
+        wide = (it.pandas_metadata for it in schemas if it.field(name).type == kind)
+        own = (
+            it for each in filter(None, wide) for it in each["columns"] if it["field_name"] == name
+        )
+        note |= next(own, {"pandas_type": "object", "numpy_type": "object", "metadata": None})
+    return _with_pandas(joined, notes)
 
 
 def _decoded(table: pa.Table, name: str) -> pa.Table:

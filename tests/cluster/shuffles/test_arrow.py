@@ -211,3 +211,20 @@ def test_chunks_may_have_dictionaries_that_cannot_be_made_one(kind, ordered, ent
     column = pa.chunked_array(map(chunk, entries))
     (part,) = shuffled([pa.table({"key": column})], count=1)
     assert part["key"].chunks == column.chunks
+
+
+@pytest.mark.parametrize("narrow, wide", [("Float32", "Float64"), ("Int8", "Int64")])
+def test_pandas_narrows_no_column_that_concat_has_widened(narrow, wide):
+    value = 0.1 if wide == "Float64" else 2**60 + 1
+    types = [{"a": narrow, "b": wide}, {"a": wide, "b": narrow}]
+    rows = [{"key": [0], "a": [1], "b": [value]}, {"key": [1], "a": [value], "b": [1]}]
+    frames = [pd.DataFrame(row).astype(kind) for row, kind in zip(rows, types, strict=True)]
+    (part,) = shuffled(list(map(pa.table, frames)), count=1)
+    assert part.to_pandas().equals(pd.concat(frames, ignore_index=True))
+
+
+def test_an_index_that_one_producers_filter_has_dropped_is_dropped_for_all():
+    table = pa.table(pd.DataFrame({"key": [1, 2, 3]}, pd.RangeIndex(5, 8, name="pos")))
+    for tables in ([table, table.slice(1)], [table.slice(1), table]):
+        (part,) = shuffled(tables, count=1)
+        assert part.to_pandas().equals(pa.concat_tables(tables).to_pandas())
