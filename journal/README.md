@@ -107,6 +107,7 @@ Now [a small catalog](catalog.md) records the members, the jobs and what they sa
 | [Further copies go to eight partners on one ring](placement.md) | Stands |
 | [A write passes over a late node, and repairs begin at suspect](passing-over.md) | Stands, but needs [evidence](own-link.md) |
 | [A node holds a delay against a peer only if its own link works](own-link.md) | Stands |
+| [A stop ends with one fixed step, and members inherit what the catalog lacks](last-step-of-a-stop.md) | Stands |
 | [A node keeps one memory of slow peers, and turns early from one that alone holds a call up](slow-peers.md) | Stands |
 | [A silent rack is met once, and a busy node believes a silent kernel](waves-at-scale.md) | Stands |
 | [Jobs: a steward keeps the directory, and only the holders keep the data safe](jobs.md) | Partly: the catalog now has jobs, ends and frees |

@@ -48,7 +48,7 @@ On real nodes, with the tester's scripts on four shared cores:
 ## What it costs
 - A hedge or a turn from a stalled holder waits for one more round trip if the node has had no other answer. A stall is seen up to 50 ms later.
 - A peer that fails within a stall's length after that stall is passed over up to 4 s later.
-- With two nodes and no catalog, a silent peer is never passed over, and the scatter raises at its verdict.
+- If the only other rack or machine falls silent, and the catalog with it or beside the writer, that looks like a stall of this one. Its homes are then passed over only once they are down, after about 7 s.
 - `simulate --experiment silent-wave`, one run each: a silent tenth of 600 nodes added 0.92 s before, and 0.77 s after. The slowest scatter took 0.83 and 0.98 s.
 
 ## Wrong guesses
@@ -56,6 +56,7 @@ On real nodes, with the tester's scripts on four shared cores:
   A stall now caps that latency at the heartbeats' round trip.
 - **That a put on a draining node was late for the steward's search.** It was, by one second. The other five came from the worker, which took the node's error for a refusal of the short way and began again.
 - **That it was enough to ask no further partner once the node hears nobody.** TCP ends each attempt after 8 ticks, so one began just before that moment, and the put raised after 12 s.
+- **That a bystander would always be left.** An independent tester (a model) lost the second of two racks, with the catalog on the writer's machine. No answer counted, and [every scatter raised](bugs/transfer-no-bystander-beside-a-lost-rack.md).
 
 ## What remains
 A catalog in the node's own rack answers while the rack's uplink stalls, so the node then blames its peers as before. The worker's second try of each home limits the harm.

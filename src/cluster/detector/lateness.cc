@@ -56,7 +56,9 @@ bool Lateness::is_late(PeerId peer) const {
 
 bool Lateness::may_pass_over(const Failure& why) const {
   if (why.cause == Cause::kDraining || why.cause == Cause::kRefused) return true;
-  return why.is_silence() && !roster_.own_link().is_stalled();
+  const OwnLink& own_link = roster_.own_link();
+  return why.is_silence() &&
+         !(own_link.is_stalled() && own_link.has_heard_no_member_for(kConnectWithin));
 }
 
 std::size_t Lateness::slow_peers() const {

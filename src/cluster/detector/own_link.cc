@@ -18,8 +18,9 @@ constexpr Duration kUnnoticed = milliseconds(400);
 
 }  // namespace
 
+// A member that is down has been silent for longer than any stall that this node must sit out.
 bool OwnLink::has_bystanders() const {
-  return !context_.settings.has_fixed_roster && roster_.nodes().size() > 1;
+  return !context_.settings.has_fixed_roster && roster_.everyone().size() > 1;
 }
 
 // It can be reached while the rack's uplink, or the machine's link, is down.
@@ -32,7 +33,8 @@ bool OwnLink::is_near(const Address& node, wire::Rack rack) const {
 bool OwnLink::has_far_member() {
   if (std::exchange(roster_version_, roster_.version()) != roster_.version()) {
     has_far_member_ = std::ranges::any_of(roster_.ring().members(), [this](const auto& entry) {
-      return entry.address != context_.settings.self && !is_near(entry.address, entry.rack);
+      return entry.address != context_.settings.self && entry.health != wire::Health::kAbsent &&
+             !is_near(entry.address, entry.rack);
     });
   }
   return has_far_member_;
@@ -57,8 +59,8 @@ bool OwnLink::is_stalled() const {
 
 bool OwnLink::has_heard_no_member_for(Ticks ticks) const {
   const membership::Membership& membership = roster_.membership();
-  return has_bystanders() && !membership.is_behind() &&
-         !membership.is_congested(context_.settings.self) &&
+  return !context_.settings.has_fixed_roster && roster_.nodes().size() > 1 &&
+         !membership.is_behind() && !membership.is_congested(context_.settings.self) &&
          std::max(member_heard_at_, membership.joined_at()) <=
              context_.now - context_.length_of(ticks);
 }
@@ -95,13 +97,26 @@ Time OwnLink::deadline() const {
   return probed_at_ == kNever ? std::max(settled_at_, context_.now) : probe_again_at_;
 }
 
-// Each bystander has at most one question open, so a stall queues only a few bytes.
+// All that this node observes may be near, or dead. This takes a dial.
+void OwnLink::ping_a_bystander() {
+  const std::span<const wire::RosterEntry> members = roster_.ring().members();
+  for (std::size_t left = members.size(); left > 0; --left) {
+    const wire::RosterEntry& entry = members[++next_member_ % members.size()];
+    if (entry.address == context_.settings.self || entry.health != wire::Health::kUp) continue;
+    if (has_far_member() && is_near(entry.address, entry.rack)) continue;
+    return peers_.send(peers_.id_of(entry.address),
+                       wire::NodePing{context_.now.time_since_epoch().count()});
+  }
+}
+
+// The pauses double, so a stall queues only a few questions.
 bool OwnLink::flush() {
   if (deadline() > context_.now) return false;
   const bool is_first = probed_at_ == kNever;
   const bool has_asked_any = roster_.membership().probe_subjects(
       is_first ? 1 : membership::kRings,
       [this](const Address& subject) { return is_bystander(peers_.id_of(subject)); });
+  if (!has_asked_any) ping_a_bystander();
   if (is_first) probed_at_ = context_.now;
   const Duration pause = std::max(context_.now - probed_at_, kAskAllAfter);
   probe_again_at_ = context_.now + std::min(pause, context_.length_of(kBriefly));

@@ -3,7 +3,7 @@
 // if a bystander has answered a question that left after the delay began.
 //
 // Every answer from outside this node's rack is such evidence. If none is at hand, members that it
-// observes are sent a heartbeat out of turn, and then the catalog is pinged. After a stall TCP
+// observes are sent a heartbeat out of turn, and then others are pinged. After a stall TCP
 // resumes each connection at a time of its own, so evidence counts only once all have had theirs.
 // journal/own-link.md has the reasons.
 #pragma once
@@ -45,6 +45,7 @@ class OwnLink {
   bool has_far_member();
   bool is_bystander(PeerId member);
   void note_evidence(Time asked);
+  void ping_a_bystander();
 
   const Context& context_;
   Peers& peers_;
@@ -56,6 +57,7 @@ class OwnLink {
   Time probe_again_at_ = kNever;
   Duration round_trip_{};
   Time member_heard_at_ = Time::min();
+  std::uint64_t next_member_ = context_.settings.incarnation;  // Nodes begin with different ones.
   bool has_far_member_ = false;
   std::uint64_t roster_version_ = 0;  // Of that.
 };

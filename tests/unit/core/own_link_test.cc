@@ -47,12 +47,40 @@ TEST_F(StalledLink, APeerIsLateIfOnlyTheCatalogAnswers) {
   EXPECT_TRUE(transfer_.lateness().is_late(peer(1)));
 }
 
+TEST_F(StalledLink, APeerIsLateIfOnlyMembersAnswerThatAreNotObserved) {
+  std::set<int> observed{1};
+  cluster_.is_stalled = [&](int from, int to) {
+    if (from == 0) observed.insert(to);
+    return false;
+  };
+  pass(1100ms);
+  ASSERT_LT(observed.size(), kNodes / 2U + 2);
+  const Lateness::Watch watch(transfer_.lateness(), peer(1));
+  stall([&](int to) { return !observed.contains(to); });
+  EXPECT_TRUE(cluster_.pass_until(8s, [&] { return transfer_.lateness().is_late(peer(1)); }));
+}
+
 TEST_F(StalledLink, NoPeerIsLateIfOnlyItsOwnRackAnswers) {
   const Lateness::Watch watch(transfer_.lateness(), peer(1));
   const Lateness::Watch mate(transfer_.lateness(), peer(kRacks));
   stall([](int to) { return to % kRacks == 0; });
   pass(4s);
   EXPECT_FALSE(transfer_.lateness().is_late(peer(1)));
+}
+
+TEST(LostRack, IsPassedOverOnceItIsDownThoughOnlyThisRackAnswers) {
+  for (const int nodes : {2, 6}) {
+    Cluster cluster(nodes, {.racks = 2});
+    cluster.pass(kTimeout);
+    cluster[0].is_cut_from_catalog = true;
+    for (int number = 1; number < nodes; number += 2) cluster[number].is_paused = true;
+    Transfer& transfer = cluster[0].core().transfer();
+    const PeerId home = transfer.peers().id_of(node(1));
+    const Lateness::Watch watch(transfer.lateness(), home);
+    EXPECT_TRUE(
+        cluster.pass_until(2 * kTimeout, [&] { return transfer.lateness().is_late(home); }));
+    EXPECT_TRUE(transfer.lateness().may_pass_over({ErrorCode::kNodeUnreachable, Cause::kSilent}));
+  }
 }
 
 TEST_F(StalledLink, AfterAStallAPeerHasAsLongAgain) {
