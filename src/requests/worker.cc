@@ -81,7 +81,10 @@ bool Worker::on_request(const wire::Message& message) {
   return wire::RequestKinds::dispatch(
       message,
       wire::Cases{
-          [&](const wire::WorkerHello& hello) { protocol_ = hello.protocols.newest; },
+          [&](const wire::WorkerHello& hello) {
+            protocol_ = hello.protocols.newest;
+            has_said_hello_ = true;
+          },
           [&](const wire::Ping&) { wire::append(outbox(), wire::Pong{}); },
           [&](const wire::In<wire::Allocate>& allocate) {
             return allocate.items.size() <= wire::kMostObjects &&

@@ -145,6 +145,8 @@ class Worker {
   int process() const { return process_; }
   // Its newest, once it has said so. A kind of message that is newer must not be sent.
   std::uint16_t protocol() const { return protocol_; }
+  // Until then protocol() is only the oldest that it can have.
+  bool has_said_hello() const { return has_said_hello_; }
   const StableMap<wire::Tag, Request>& requests() const { return requests_; }
   Views& views() { return views_; }
   const Views& views() const { return views_; }
@@ -210,6 +212,7 @@ class Worker {
   OpenPuts open_puts_{*tools_.founder};
   wire::Message handling_{};
   std::uint16_t protocol_ = wire::kOldestProtocolVersion;
+  bool has_said_hello_ = false;
   bool has_streamed_views_ = false;
   bool has_made_any_ = false;
   std::map<std::uint32_t, std::uint64_t> backlogs_;

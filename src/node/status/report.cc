@@ -235,8 +235,7 @@ void count_members(const membership::Membership& cluster, Snapshot& snapshot) {
 std::uint16_t oldest_protocol(const Core& core) {
   std::uint16_t oldest = core.enrolment().oldest_protocol();
   for (const auto& [id, worker] : core.workers()) {
-    if (!core.is_built_in(id) && !core.transfer().roster().shares().is_share(id))
-      oldest = std::min(oldest, worker->protocol());
+    if (worker->has_said_hello()) oldest = std::min(oldest, worker->protocol());
   }
   return oldest;
 }
