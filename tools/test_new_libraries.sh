@@ -14,8 +14,9 @@ command -v micromamba >/dev/null || { echo "$0 needs micromamba on the PATH" >&2
 micromamba create --quiet --yes --prefix "$prefix" --channel conda-forge libsqlite openssl libcurl
 micromamba list --prefix "$prefix" '^(libsqlite|openssl|libcurl)$'
 
+# Those libraries need the C++ library that came with them.
 cmake --preset release -B "$work/build" -DPLASMID_TESTS=ON -DCMAKE_PREFIX_PATH="$prefix" \
-  -DCMAKE_BUILD_RPATH="$prefix/lib" >/dev/null
+  -DCMAKE_BUILD_RPATH="$prefix/lib" -DCMAKE_EXE_LINKER_FLAGS="-L$prefix/lib" >/dev/null
 cmake --build "$work/build" --parallel "$jobs" --target plasmid unit_tests
 for library in libsqlite3 libcrypto; do
   ldd "$work/build/plasmid" | grep "$library.* => $prefix/"
