@@ -278,7 +278,7 @@ void parse(CLI::App& app, Arguments arguments) {
 
 // Adds --config, parses the arguments into `options`, checks them, and then calls `serve`.
 int run_service(CLI::App& app, Arguments arguments, NodeOptions& options,
-                Result<> (*check_options)(const NodeOptions&),
+                const std::function<Result<>()>& check_options,
                 const std::function<Result<int>()>& serve) {
   os::end_at_stop_signals();
   app.get_formatter()->column_width(32);
@@ -288,7 +288,7 @@ int run_service(CLI::App& app, Arguments arguments, NodeOptions& options,
   try {
     parse(app, arguments);
     if (app.count("--encrypt") > 0) options.encrypt = app["--encrypt"]->as<bool>();
-    if (const Result<> valid = check_options(options); !valid)
+    if (const Result<> valid = check_options(); !valid)
       throw CLI::ValidationError(valid.error().message);
   } catch (const CLI::Success& help) {
     return app.exit(help);
@@ -309,8 +309,9 @@ int node_command(Arguments arguments) {
       "SIGHUP reads --secret-file again.\n"
       "A SIZE is bytes, or has a unit: 500MB, 64GiB. A TIME is like 250ms, 10s, 5m or 1h.");
   add_options(app, options);
-  return run_service(app, arguments, options, check_node_options,
-                     [&] { return run_node(options); });
+  return run_service(
+      app, arguments, options, [&] { return check_node_options(options); },
+      [&] { return run_node(options); });
 }
 
 // plasmid catalog
@@ -358,8 +359,9 @@ int catalog_command(Arguments arguments) {
   app.add_flag("--no-sync", options.skips_syncs,
                "Never wait for the disk; only for a cluster that ends with this machine");
   add_launchers_options(app, shared);
-  return run_service(app, arguments, shared, check_shared_options,
-                     [&] { return catalog::run_server(options); });
+  return run_service(
+      app, arguments, shared, [&] { return catalog::check_options(options); },
+      [&] { return catalog::run_server(options); });
 }
 
 // The other commands

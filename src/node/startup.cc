@@ -91,15 +91,17 @@ tl::unexpected<Error> cannot_listen(const std::string& where, std::string_view o
   return os::last_error("listen on " + where);
 }
 
+tl::unexpected<Error> lacks_secret(std::string_view address) {
+  return refuse(
+      "listening on {} without a secret would open the store to the network; give every "
+      "node the same --secret-file (umask 077; head -c 32 /dev/urandom | base64 >secret)",
+      address);
+}
+
 // `address` is where the node listens, or its name, which may be that of a proxy.
 Result<> protect(const NodeOptions& options, const status::Member& address, Resources& resources) {
   const bool is_exposed = !address.address->is_loopback();
-  if (is_exposed && options.secret_file.empty()) {
-    return refuse(
-        "listening on {} without a secret would open the store to the network; give every "
-        "node the same --secret-file (umask 077; head -c 32 /dev/urandom | base64 >secret)",
-        address.name);
-  }
+  if (is_exposed && options.secret_file.empty()) return lacks_secret(address.name);
   if (options.encrypt.value_or(is_exposed))
     resources.keyring.encrypts = resources.settings.encrypts = true;
   if (secure::Gcm::fastest()) return {};
@@ -289,6 +291,15 @@ Result<Resources> take_steps(const NodeOptions& options, std::initializer_list<S
 }  // namespace
 
 Result<> check_shared_options(const NodeOptions& options) {
+  for (const auto& [option, text] : {std::pair{"--listen", options.listen},
+                                     {"--http", options.http},
+                                     {"--advertise", options.advertise}}) {
+    if (const auto parts = os::split_name(text); !parts && !text.empty())
+      return refuse("in {}: {}", option, parts.error().message);
+  }
+  const bool is_everywhere =
+      options.listen.starts_with("0.0.0.0:") || options.listen.starts_with("[::]:");
+  if (is_everywhere && options.secret_file.empty()) return lacks_secret(options.listen);
   if (options.timeout < kShortestTimeout || options.timeout > kLongestTimeout) {
     return refuse("--timeout must be from 100ms to 24h");
   }
@@ -313,6 +324,7 @@ Result<> check_node_options(const NodeOptions& options) {
     return refuse("--heap must be at least {}", format_size(CountedHeap::kSmallest));
   if (options.spill_dir.empty() && options.spill_bytes != 0)
     return refuse("--spill-limit needs a --spill-dir");
+  if (auto fits = os::SocketFile::check_length(options.socket); !fits) return fits;
   return parse_seeds(options).map([](const auto& /*seeds*/) {});
 }
 

@@ -106,13 +106,18 @@ Fd claim_name(const std::string& name) {
   return fd && at_path(bind, fd, '\0' + name) ? std::move(fd) : Fd();
 }
 
+Result<> SocketFile::check_length(const std::string& path) {
+  if (!path.empty() && path.size() <= kLongestPath) return {};
+  return fail(
+      ErrorCode::kInvalidArgument,
+      fmt::format("cannot use --socket {}: choose a path of 1 to {} bytes", path, kLongestPath));
+}
+
 Result<> SocketFile::check_path(const std::string& path, const std::string& group) {
   const auto refuse = [&](std::string_view why) {
     return fail(ErrorCode::kInvalidArgument, fmt::format("cannot use --socket {}: {}", path, why));
   };
-  if (path.empty() || path.size() > kLongestPath) {
-    return refuse(fmt::format("choose a path of 1 to {} bytes", kLongestPath));
-  }
+  if (auto fits = check_length(path); !fits) return fits;
   const auto directory = std::filesystem::path(path).parent_path() / ".";
   if (access(directory.c_str(), W_OK) != 0) {
     return refuse(

@@ -25,6 +25,8 @@ class SocketFile {
  public:
   // Fails if the path cannot be used. A socket that a killed node left there is no obstacle.
   static Result<> check_path(const std::string& path, const std::string& group);
+  // The part of that which depends on the path alone.
+  static Result<> check_length(const std::string& path);
 
   explicit SocketFile(std::string path) : path_(std::move(path)) {}
   SocketFile(const SocketFile&) = delete;

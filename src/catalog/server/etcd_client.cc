@@ -189,6 +189,13 @@ class Gateway final : public EtcdClient {
 
 }  // namespace
 
+Result<> check_urls(const EtcdOptions& options) {
+  for (const std::string& url : options.urls) {
+    if (const Result<EtcdMember> member = member_at(url); !member) return fail(member.error());
+  }
+  return {};
+}
+
 Result<std::unique_ptr<EtcdClient>> EtcdClient::make(const EtcdOptions& options) {
   std::vector<EtcdMember> members;
   for (const std::string& url : options.urls) {

@@ -19,6 +19,8 @@ class EtcdClient {
   virtual Result<nlohmann::json> post(const std::string& method, const nlohmann::json& request) = 0;
 };
 
+Result<> check_urls(const EtcdOptions& options);
+
 // Fails if there is a catalog under the prefix. If it is interrupted, it may be repeated.
 Result<> make_in_etcd(const EtcdOptions& options, std::unique_ptr<EtcdClient> client,
                       const Batch& first);

@@ -268,15 +268,22 @@ Result<> initialize(const ServerOptions& options) {
 
 }  // namespace
 
-Result<int> run_server(ServerOptions options) {
+Result<> check_options(const ServerOptions& options) {
   const auto refuse = [](const char* why) { return fail(ErrorCode::kInvalidArgument, why); };
   const bool has_etcd = !options.etcd.urls.empty();
   if (options.dir.empty() && !has_etcd) return refuse("--dir or --etcd is required");
+  if (auto sound = check_urls(options.etcd); !sound) return sound;
+  if (auto sound = check_shared_options(options.shared); !sound || options.initializes)
+    return sound;
+  if (!options.dir.empty() && has_etcd) return refuse("give --dir or --etcd, and not both");
+  if (options.shared.listen.empty()) return refuse("--listen is required, unless with --init");
+  return {};
+}
+
+Result<int> run_server(ServerOptions options) {
   options.etcd.timeout = options.shared.timeout;
   std::signal(SIGXFSZ, SIG_IGN);  // The write then fails, as on a full disk.
   if (options.initializes) return initialize(options).map([] { return 0; });
-  if (!options.dir.empty() && has_etcd) return refuse("give --dir or --etcd, and not both");
-  if (options.shared.listen.empty()) return refuse("--listen is required, unless with --init");
   Result<int> served;
   try {
     served = serve(options);

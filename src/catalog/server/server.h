@@ -24,7 +24,9 @@ struct ServerOptions {
   Duration retire_after = std::chrono::minutes(5);
 };
 
-// Serves until SIGTERM or SIGINT, and gives the exit status.
+// Finds the mistakes that no second try can mend.
+Result<> check_options(const ServerOptions& options);
+// Serves until SIGTERM or SIGINT, and gives the exit status. REQUIRES: the options are checked.
 Result<int> run_server(ServerOptions options);
 
 }  // namespace plasmid::catalog

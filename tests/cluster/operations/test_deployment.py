@@ -43,6 +43,8 @@ def test_a_mistake_in_the_file_is_pointed_out(text, complaint):
         (["--timeout=1ms"], "--timeout must be"),
         (["--spill-limit=1GB"], "needs a --spill-dir"),
         (["--inflight=64"], "--inflight must be"),
+        (["--http=9100"], "in --http"),
+        (["--advertise=host:x"], "in --advertise"),
         (["--rack", "--join=127.0.0.1:1"], "--rack: it has no value"),
         (["--rack=", "--join=catalog"], "in --join"),
     ],
@@ -52,6 +54,21 @@ def test_a_mistake_that_no_restart_mends_has_the_status_that_stops_systemd(
 ):
     refused = run(*NODE, "--listen=127.0.0.1:0", f"--socket={scratch}/s", *words)
     assert refused.returncode == 2 and complaint in refused.stderr, refused.stderr
+
+
+@pytest.mark.parametrize(
+    "words", [["--dir=d"], ["--listen=127.0.0.1:0"], ["--listen=127.0.0.1:0", "--etcd=host:1"]]
+)
+def test_such_a_mistake_stops_a_catalog_too(words):
+    assert run(NODE[0], "catalog", *words).returncode == 2
+
+
+def test_a_worker_that_has_not_spoken_does_not_pass_for_an_older_release(cluster, here):
+    with socket.socket(socket.AF_UNIX) as silent:
+        silent.connect(str(cluster.nodes[0].socket))
+        assert silent.recv(1)
+        stats = here.overview(here.node)["stats"]
+    assert stats["oldest_protocol"] == stats["newest_protocol"]
 
 
 def test_the_sample_file_starts_a_node_that_reports_to_systemd_and_stops_cleanly(scratch):
