@@ -81,10 +81,7 @@ bool Worker::on_request(const wire::Message& message) {
   return wire::RequestKinds::dispatch(
       message,
       wire::Cases{
-          [&](const wire::WorkerHello& hello) {
-            protocol_ = hello.protocols.newest;
-            has_said_hello_ = true;
-          },
+          [&](const wire::WorkerHello& hello) { protocol_ = hello.protocols.newest; },
           [&](const wire::Ping&) { wire::append(outbox(), wire::Pong{}); },
           [&](const wire::In<wire::Allocate>& allocate) {
             return allocate.items.size() <= wire::kMostObjects &&
@@ -334,7 +331,7 @@ bool Worker::on_get_range(const wire::In<wire::GetRange>& get) {
 bool Worker::on_locate(const wire::In<wire::Locate>& locate) {
   if (locate.items.size() > wire::kMostItems) return false;
   // As with frees, the worker sends it again when one of its others has been answered.
-  if (protocol_ >= wire::kChecksSince && backlogs_[wire::Locate::kKind] >= kAlwaysTaken &&
+  if (protocol() >= wire::kChecksSince && backlogs_[wire::Locate::kKind] >= kAlwaysTaken &&
       !tools_.heap.take(wire::backlog_of(locate.items.size_bytes()),
                         HeapBudget::Use::kKeepingCache)) {
     wire::append(outbox(), wire::Done{locate.tag});

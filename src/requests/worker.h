@@ -144,9 +144,9 @@ class Worker {
   OwnerId id() const { return id_; }
   int process() const { return process_; }
   // Its newest, once it has said so. A kind of message that is newer must not be sent.
-  std::uint16_t protocol() const { return protocol_; }
+  std::uint16_t protocol() const { return protocol_.value_or(wire::kOldestProtocolVersion); }
   // Until then protocol() is only the oldest that it can have.
-  bool has_said_hello() const { return has_said_hello_; }
+  bool has_said_hello() const { return protocol_.has_value(); }
   const StableMap<wire::Tag, Request>& requests() const { return requests_; }
   Views& views() { return views_; }
   const Views& views() const { return views_; }
@@ -211,8 +211,7 @@ class Worker {
   const bool must_confirm_pushes_ = tools_.transfer.pushes().has_too_many_abandoned();
   OpenPuts open_puts_{*tools_.founder};
   wire::Message handling_{};
-  std::uint16_t protocol_ = wire::kOldestProtocolVersion;
-  bool has_said_hello_ = false;
+  std::optional<std::uint16_t> protocol_;
   bool has_streamed_views_ = false;
   bool has_made_any_ = false;
   std::map<std::uint32_t, std::uint64_t> backlogs_;
