@@ -5,6 +5,8 @@ with which an independent review first showed the bug. The [known issues](../../
 [the cost of all the fixes together](../runs/cost-of-1.1.md) was measured separately.
 
 ## Still open
+- [A put whose node dies leaves some of its objects in `refs`](jobs-put-whose-node-dies-stays-listed.md)
+- [A load into tight stores can find no room on its own node](saves-load-needs-room-on-its-own-node.md)
 - [An fsspec file that nobody closes can go unreported, or be saved after a failure](fsspec-unclosed-file-in-a-pool.md)
 - [Pushes of two workers on one node can change order](pushes-of-two-workers-change-order.md)
 - [A suspended worker keeps its node's whole store after the node's end](client-suspended-worker-keeps-the-store.md)
@@ -45,6 +47,7 @@ with which an independent review first showed the bug. The [known issues](../../
 ## Ended in version 3.1
 - [Ordinary tables could not be shuffled](arrow-ordinary-tables-could-not-be-shuffled.md)
 - [A shuffle of tables split equal keys, dropped rows and mislabelled them](arrow-shuffle-gave-wrong-rows.md)
+- [A write that was cancelled twice ended while it had its buffer](asyncio-second-cancellation-kept-a-buffer.md)
 - [No catalog started with SQLite 3.46 or later](catalog-did-not-start-with-newer-sqlite.md)
 - [A catalog on etcd could write a log that it could not read](catalog-etcd-log-could-not-be-read.md)
 - [One name for etcd's members led only to the first](catalog-etcd-name-gave-one-member.md)
@@ -52,9 +55,11 @@ with which an independent review first showed the bug. The [known issues](../../
 - [A busy catalog hung up on healthy nodes, and starved some](catalog-hung-up-on-nodes-when-busy.md)
 - [`--init` wrote through another user's link](catalog-init-followed-a-planted-link.md)
 - [The catalog did not notice that its log was removed or damaged](catalog-lost-its-log-unnoticed.md)
+- [A move to etcd that failed at its end could not be repeated](catalog-move-to-etcd-could-not-be-repeated.md)
 - [An old copy of the catalog had objects dropped, or called freed, that nobody had freed](catalog-old-copy-ended-living-shares.md)
 - [A node that had written to an old copy made the latest directory unusable](catalog-old-copy-ruined-the-latest.md)
 - [After etcd was restored under a running catalog, saved objects were dropped](catalog-restored-etcd-was-believed.md)
+- [A standby did not say where the leader was](catalog-standby-did-not-name-the-leader.md)
 - [Errors passed a label's escape sequences to the terminal](commands-errors-passed-escapes-to-the-terminal.md)
 - [An input from keys was removed while the command's descendant ran](commands-input-from-keys-went-under-a-descendant.md)
 - [`plasmid run --job` mixed two runs' outputs, or saved a part of one](commands-outputs-under-keys-were-not-whole.md)
@@ -78,19 +83,25 @@ with which an independent review first showed the bug. The [known issues](../../
 - [Workers that listed a job together had nodes killed for lack of memory](jobs-listings-had-no-budget.md)
 - [A put that could not have its copies tried every member in turn](jobs-put-tried-every-member-in-turn.md)
 - [Puts returned with all their copies in one rack](jobs-puts-returned-in-one-rack.md)
+- [In a full heap, two repairs that waited for their own node stopped all the others](jobs-repairs-stopped-in-a-full-heap.md)
+- [A scatter of one copy confirmed what a crashed home had taken](jobs-scatter-confirmed-what-a-home-had-lost.md)
 - [A `write_keys` that failed freed the objects that it was given](keys-failed-write-freed-its-objects.md)
 - [A put of a key's own bytes failed, though it had all that it needed](keys-own-bytes-were-not-used.md)
 - [A repeated put confirmed further copies, which then became cache](keys-repeated-put-gave-up-its-further-copies.md)
 - [A handle from `lost` called a living object lost, and failed other reads](lists-handle-of-a-lost-object-was-read.md)
+- [`refs` listed objects that their call then took back](lists-showed-what-a-call-took-back.md)
 - [A displaced node exited with the only copies](members-displaced-node-left-with-last-copies.md)
 - [`plasmid remove` left the job of a driver that had died with the machine](members-removal-left-a-dead-drivers-job.md)
 - [A rolling change of the encryption or the secret lost every object](members-rollout-of-a-shared-setting-lost-everything.md)
 - [A bad option was retried for ever, or silently made a cluster of one](node-bad-options-were-retried-or-swallowed.md)
+- [A worker that had just connected passed for one of the release before](node-new-worker-passed-for-an-older-release.md)
+- [A node in a pod took its workers for itself](node-took-workers-in-pods-for-itself.md)
 - [Gets of ranges held part of their room, and waited for the rest](ranges-calls-deadlocked-over-room.md)
 - [A range gave another object's bytes, or a flipped bit, with no error](ranges-checksum-not-tied-to-the-ref.md)
 - [A byte order mark hid the AWS credentials](s3-byte-order-mark-hid-credentials.md)
 - [An answer to HEAD made an empty file](s3-head-made-an-empty-file.md)
 - [One hung connection to S3 held up every node's snapshot](s3-hung-connection-held-every-node.md)
+- [A key's file could not be uploaded under a slash](s3-key-had-no-name-under-a-slash.md)
 - [One lost answer failed an upload whose caller may not read](s3-lost-answer-blocked-a-writer.md)
 - [A snapshot was stale on a server without ETags](s3-snapshot-was-stale-without-etags.md)
 - [Answers that S3's reference allows failed an upload](s3-sound-answers-failed-uploads.md)
@@ -127,6 +138,7 @@ with which an independent review first showed the bug. The [known issues](../../
 - [Freeing an adopted object evicted its spilled original, which was the last copy](store-free-of-an-adopter-evicted-a-last-copy.md)
 - [A task could still compute with a ref in place of its value](tasks-guard-let-refs-pass-for-values.md)
 - [A split task returned a result that was already lost](tasks-split-task-returned-a-lost-result.md)
+- [With the only other rack lost, a scatter never passed over its homes](transfer-no-bystander-beside-a-lost-rack.md)
 - [After a stall, a reader jammed its own link and called living objects lost](transfer-reader-jammed-its-own-link.md)
 - [A scatter blamed its homes for its own link](transfer-scatter-blamed-its-homes-for-its-own-link.md)
 - [A starved node fell silent while it dialed stripes](transfer-stripes-silenced-a-starved-node.md)
