@@ -15,6 +15,7 @@ from types import CodeType, FrameType
 
 _OURS = ("fsspec.", "plasmid.filesystem", "pyarrow.fs")
 _RELEASES = ("STORE_", "DELETE_", "POP_", "RETURN_", "RERAISE")
+_WITHS = ("BEFORE_WITH", "LOAD_SPECIAL")  # The second from Python 3.14 on.
 _ENDS = ("POP_TOP", "POP_JUMP", "STORE_", "RETURN_", "YIELD_")
 
 
@@ -65,7 +66,7 @@ def _is_close(code: CodeType, offset: int) -> bool:
         "CALL" in now.opname
         and (
             (steps[-1].opname in ("LOAD_METHOD", "LOAD_ATTR") and steps[-1].argval == "close")
-            or any(it.opname == "BEFORE_WITH" and it.positions == now.positions for it in steps)
+            or any(it.opname in _WITHS and it.positions == now.positions for it in steps)
         )
     )
 
@@ -102,15 +103,10 @@ class _Statement:
         self.around = [step for step in rest if _encloses(step.positions, opening.positions)]
         self.calls = [step.positions for step in self.around if "CALL" in step.opname]
         self.end = later[len(rest)] if len(rest) < len(later) else opening
-        self.is_with = bool(rest) and rest[-1].opname == "BEFORE_WITH" and rest[-1] in self.around
-        self._handlers = dis.Bytecode(code).exception_entries  # type: ignore[attr-defined]
-        self._code, self._offset = code, offset
-
-    def can_be_survived(self) -> bool:
-        """Whether its function may go on after an exception that leaves this `with`."""
-        own, steps = self.around[-1].positions, dis.get_instructions(self._code)
-        items = sum(it.opname == "BEFORE_WITH" and it.positions == own for it in steps)
-        return items > 1 or any(it.start <= self._offset < it.end for it in self._handlers)
+        self.is_with = any(step.opname in _WITHS for step in self.around)
+        handlers = dis.Bytecode(code).exception_entries  # type: ignore[attr-defined]
+        # Its function may then go on after an exception.
+        self.has_handler = any(it.start <= offset < it.end for it in handlers)
 
 
 def _place_of(frame: FrameType | None) -> tuple[int, int] | None:
@@ -193,7 +189,7 @@ class Opening:
                 return False
         elif not self._is_returning():
             return False
-        return statement.is_with and not statement.can_be_survived()
+        return statement.is_with and not statement.has_handler
 
 
 def _releasers() -> Iterator[FrameType]:
