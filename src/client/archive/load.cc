@@ -107,17 +107,20 @@ Result<> Loader::put_some(const Job& job, const PlannedPack& pack, const Objects
     }
     std::vector<Bytes> buffers;
     std::vector<Address> homes;
+    PutOptions options{.wait = deadline_.left(), .job = job};
     for (const std::size_t i : rest) {
       const Address& planned = pack.homes[objects[i]];
       const std::optional<Address> home = overflow_.home_for(planned, bytes[objects[i]].size());
       if (error && !home) return fail(*error);
       buffers.push_back(bytes[objects[i]]);
       homes.push_back(home.value_or(planned));
+      // The node then frees it if this process dies before it has asked for that key.
+      if (pack.shuffle == PlannedPack::kOwn)
+        options.keys.push_back(pack.saved->objects[objects[i]].key);
     }
-    const auto copies = static_cast<std::uint32_t>(
+    options.copies = static_cast<std::uint32_t>(
         std::clamp<std::uint64_t>(wanted, 1, shuffles::members_up(session_).size()));
-    const auto made =
-        client_.scatter(buffers, homes, {.wait = deadline_.left(), .copies = copies, .job = job});
+    const auto made = save_without_naming(session_, Sources::each_of(buffers), homes, options);
     const Objects tried = std::exchange(rest, {});
     error.reset();
     for (std::size_t i = 0; i < made.size(); ++i) {

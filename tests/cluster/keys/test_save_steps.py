@@ -258,6 +258,7 @@ def test_a_part_of_a_load_is_run_again_at_any_step(here, stepped, scratch, saved
             here.load(place, part=(each, 2))
         (job,) = [it for it in here.jobs() if it.label == "cohort"]
         check_loaded(here, job, saved)
+        wait_until(lambda job=job: len(here.refs(job)) == len(saved), "it has no other objects")
         if fate == "stalls":
             here.free(list(here.keys(job).values()))
             slow.finish()
