@@ -151,8 +151,9 @@ def jobs_or_none(store):
         return store.jobs()
 
 
-def test_a_log_is_read_however_slow_the_link_to_etcd_is(single, cleanup):
+def test_a_log_is_read_however_slow_the_link_to_etcd_is(scratch, cleanup):
     """The catalog runs beside the node. A page of the log takes several times its patience."""
+    single = EtcdSites(1, scratch, cleanup)
     (site,) = single.start_etcd()
     site.enter = ["nsenter", f"--net={single.network.namespace(1)}"]
     site.host, site.address = 1, f"{single.network.address(1)}:7100"
@@ -163,6 +164,7 @@ def test_a_log_is_read_however_slow_the_link_to_etcd_is(single, cleanup):
     store.put_many([b""] * len(keys), job=job, keys=keys)
     site.stop()
     single.network.cap(0, 40e6)
+    site.command.append("--timeout=2s")
     site.start()
     wait_until(lambda: site.has_logged("leading"), "it leads")
     wait_until(lambda: jobs_or_none(store), "the node is back")

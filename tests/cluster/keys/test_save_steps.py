@@ -14,7 +14,6 @@ import sys
 import pytest
 
 from buckets import serving_bucket
-from faults import TIMEOUT
 from plasmid import datasets
 from support import KIB, build_preload, pattern, run, wait_until, write_tree
 
@@ -272,7 +271,7 @@ def test_a_part_of_a_load_is_run_again_at_any_step(here, stepped, scratch, saved
 @pytest.mark.parametrize("is_in_shuffle", [False, True])
 def test_a_load_never_ends_with_a_loss(start_cluster, stepped, scratch, is_in_shuffle, parts):
     """The other nodes restart as soon as one of them has any of it."""
-    cluster = start_cluster(3, store="8MiB", timeout=TIMEOUT)
+    cluster = start_cluster(3, store="8MiB")
     store, place = cluster.connect(0), str(scratch / "place")
     data = {str(at): pattern(at, 600 * KIB) for at in range(5)}
     with store.job("cohort", copies=1) as job:
@@ -299,7 +298,7 @@ def test_a_load_never_ends_with_a_loss(start_cluster, stepped, scratch, is_in_sh
 
 
 def test_a_load_whose_node_crashes_leaves_no_job(start_cluster, stepped, scratch, saved):
-    cluster = start_cluster(2, timeout=TIMEOUT)
+    cluster = start_cluster(2)
     store, node = cluster.connect(0), cluster.nodes[1]
     mine = cluster.connect(1).job("loading cohort")
     load = stepped(f"store.load('{scratch}/place')", PLASMID_SOCKET=node.socket)

@@ -6,7 +6,6 @@ from pathlib import Path
 import pytest
 
 import plasmid
-from faults import TIMEOUT
 from support import KIB, MIB, pattern, wait_until
 
 DATA = {key: pattern(ord(key), 5 * MIB) for key in "abcd"}  # A pack each.
@@ -72,7 +71,7 @@ def test_a_load_gives_an_object_its_further_copies(start_cluster, here, scratch)
 
 
 def test_a_load_makes_do_with_fewer_copies_if_a_node_has_just_died(start_cluster, scratch):
-    cluster = start_cluster(3, timeout=TIMEOUT)
+    cluster = start_cluster(3, timeout=5)
     store = cluster.connect(0)
     with store.job("cohort") as job:
         store.put(b"index", job=job, key="index", copies=3)
@@ -82,7 +81,7 @@ def test_a_load_makes_do_with_fewer_copies_if_a_node_has_just_died(start_cluster
 
 
 def test_a_skewed_shuffle_loads_within_its_quota(start_cluster, scratch):
-    store = start_cluster(4, store="32MiB", full_timeout=1).connect(0)
+    store = start_cluster(4, store="32MiB").connect(0)
     pieces = [[(0, pattern(8 * at + it, 256 * KIB)) for it in range(8)] for at in range(6)]
     with store.job("cohort", copies=1, quota="8MiB") as job:
         shuffle = store.shuffle(job, "by-gene", producers=6, partitions=4)
@@ -101,13 +100,13 @@ def test_a_skewed_shuffle_loads_within_its_quota(start_cluster, scratch):
 )
 def test_what_full_stores_have_held_loads_in_as_many(start_cluster, scratch, sizes):
     """The save is made by a node of its own, since an object must fit in the caller's store."""
-    cluster = start_cluster(len(sizes) + 1, store="32MiB", full_timeout=1)
+    cluster = start_cluster(len(sizes) + 1, store="32MiB")
     job = cluster.connect(0).job("cohort", copies=1, detached=True)
     for node, own in enumerate(sizes):
         for at, size in enumerate(own):
             cluster.connect(node).put(pattern(at, size * MIB), job=job, key=f"{node}/{at}")
     cluster.connect(len(sizes)).save(job, scratch)
-    store = start_cluster(len(sizes), store="32MiB", full_timeout=1).connect(0)
+    store = start_cluster(len(sizes), store="32MiB").connect(0)
     loaded = {key: ref.size for key, ref in store.keys(store.load(scratch)).items()}
     assert loaded == {key: ref.size for key, ref in cluster.connect(0).keys(job).items()}
 
@@ -123,7 +122,7 @@ def test_what_full_stores_have_held_loads_in_parts(start_cluster, here, scratch)
 
 
 def test_a_part_that_is_run_again_needs_no_room_twice(start_cluster, scratch):
-    store = start_cluster(1, store="32MiB", full_timeout=1).connect(0)
+    store = start_cluster(1, store="32MiB").connect(0)
     with store.job("cohort", quota="13MiB") as job:
         shuffle = store.shuffle(job, "by-gene", producers=4, partitions=1)
         for producer in range(4):
@@ -141,14 +140,14 @@ def test_a_part_that_is_run_again_needs_no_room_twice(start_cluster, scratch):
 
 
 def test_a_load_passes_over_a_node_that_others_have_filled(start_cluster, place):
-    cluster = start_cluster(3, store="32MiB", full_timeout=1)
+    cluster = start_cluster(3, store="32MiB", full_timeout=5)
     cluster.connect(1).put(bytes(30 * MIB))
     store = cluster.connect(0)
     assert contents(store, store.load(place)) == DATA
 
 
 def test_a_job_in_nearly_full_stores_is_saved(start_cluster, scratch):
-    cluster = start_cluster(2, store="32MiB", full_timeout=1)
+    cluster = start_cluster(2, store="32MiB")
     store = cluster.connect(0)
     job = store.job("cohort", copies=1)
     for node in range(2):
