@@ -76,7 +76,7 @@ A standby reads each page from its last chunk on, and starts again if that has c
 ## What it costs
 - A put with a key waits for a commit, and raises while the catalog is away.
 - A small put of a key's own bytes sends them twice. A large put asks the catalog once more, and if the object's holder has just died, it waits for that verdict.
-- A request has at most 4 MiB, so a call with more keys commits in several parts. Only a group commits at once, and the catalog answers nobody meanwhile.
+- A request has at most 4 MiB, so a call with more keys commits in several parts. Only a group commits at once, and the catalog answers nobody meanwhile: 0.8 s for 300,000 keys, in one run on four cores.
 - A node that dies between a put and its `FreeUnnamed` leaves an object with no key, until the job ends.
 - "The same bytes" means the same size and 64-bit checksum, as everywhere in a ref.
 

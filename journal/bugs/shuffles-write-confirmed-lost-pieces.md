@@ -12,4 +12,4 @@ Status: fixed.
 
 **Test.** `test_a_write_raises_if_a_restart_has_lost_its_earlier_pieces`.
 
-**Cost.** One range for each pack. That was within the noise for writes of 8 kB and of 32 MiB to eight local nodes, which take 2.6 and 18 ms. A write now raises if its node restarts, even if second copies would have saved it.
+**Cost.** One range for each pack. With the [look for a winner](shuffles-rerun-needed-room-twice.md) and the scatter's last step, a write of 8 kB to eight local nodes takes 3.2 ms where it took 2.1, and one of 32 MiB 17.7 where it took 16.0. Those are medians of 30, in two interleaved runs. A write now raises if its node restarts, even if second copies would have saved it.

@@ -36,7 +36,8 @@ class KeyWriter {
   // `bytes` are the objects' own, or none.
   std::vector<Result<Keyed>> write_each(std::vector<Sources::Parts> bytes);
   std::vector<Result<Keyed>> write_together(std::span<const std::string> roots);
-  Result<std::vector<Keyed>> write_given();
+  // It mends nothing.
+  Result<std::vector<Keyed>> write_as(wire::WriteKeys::How how);
 
  private:
   using How = wire::WriteKeys::How;
@@ -144,11 +145,11 @@ std::vector<Result<Keyed>> KeyWriter::write_each(std::vector<Sources::Parts> byt
   return std::move(results_);
 }
 
-Result<std::vector<Keyed>> KeyWriter::write_given() {
+Result<std::vector<Keyed>> KeyWriter::write_as(How how) {
   std::vector<std::size_t> losers;
   for (std::size_t page = 0; page < parts_.size(); ++page) {
     Call call(*session_);
-    const auto reply = send(call, page, How::kGiven);
+    const auto reply = send(call, page, how);
     if (!reply) return fail(reply.error());
     if (reply->items.empty()) continue;
     std::ranges::copy(note_losers(parts_[page], reply->items), std::back_inserter(losers));
@@ -365,7 +366,14 @@ std::vector<Result<Ref>> write_keys_together(const std::shared_ptr<Session>& ses
 Result<std::vector<Keyed>> name_given_objects(const std::shared_ptr<Session>& session, JobId job,
                                               std::span<const KeyWrite> writes,
                                               Deadline& deadline) {
-  return KeyWriter(session, job, writes, deadline).write_given();
+  return KeyWriter(session, job, writes, deadline).write_as(wire::WriteKeys::How::kGiven);
+}
+
+Result<Keyed> name_own_object(const std::shared_ptr<Session>& session, JobId job,
+                              const KeyWrite& write, Deadline& deadline) {
+  return KeyWriter(session, job, std::span(&write, 1), deadline)
+      .write_as(wire::WriteKeys::How::kEach)
+      .map([](const std::vector<Keyed>& named) { return named.front(); });
 }
 
 }  // namespace plasmid

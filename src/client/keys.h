@@ -31,6 +31,10 @@ std::vector<Result<Ref>> write_keys_together(const std::shared_ptr<Session>& ses
                                              std::span<const std::string> roots,
                                              Deadline& deadline);
 
+// For a new object whose caller acts on having lost. Unlike Client::write_keys, it never reports a
+// winner as a loser, even one that was replaced before its answer came.
+Result<Keyed> name_own_object(const std::shared_ptr<Session>& session, JobId job,
+                              const KeyWrite& write, Deadline& deadline);
 // For Client::write_keys.
 Result<std::vector<Keyed>> name_given_objects(const std::shared_ptr<Session>& session, JobId job,
                                               std::span<const KeyWrite> writes, Deadline& deadline);

@@ -63,6 +63,39 @@ Result<std::vector<std::uint32_t>> accept_in(Client& client, Session& session, c
 
 }  // namespace
 
+// A byte of each comes first, so that all silent holders cost one timeout together.
+Result<Set<ObjectId>> find_lost(Client& client, std::span<const Ref> packs, std::uint64_t window,
+                                Steps& steps) {
+  constexpr std::size_t kMostRangesAtOnce = 4096;
+  Set<ObjectId> lost;
+  std::vector<RefRange> ranges;
+  std::uint64_t bytes = 0;
+  const auto read = [&]() -> Result<> {
+    const std::vector<RefRange> asked = std::exchange(ranges, {});
+    bytes = 0;
+    for (auto range = asked.begin(); const auto& view : client.get_ranges(asked, {steps.wait()})) {
+      if (!view && !is_loss(view.error())) return fail(view.error());
+      if (!view) lost.insert(range->ref.id);
+      ++range;
+    }
+    return {};
+  };
+  for (const bool is_probe : {true, false}) {
+    for (const Ref& pack : packs) {
+      const std::uint64_t end = is_probe ? 1 : pack.size;
+      for (std::uint64_t at = 0; at < end && !lost.contains(pack.id); at += window) {
+        const std::uint64_t length = std::min(window, end - at);
+        const bool is_full = bytes + length > window || ranges.size() == kMostRangesAtOnce;
+        if (const Result<> done = is_full ? read() : Result<>(); !done) return fail(done.error());
+        ranges.push_back({pack, {at, length}});
+        bytes += length;
+      }
+    }
+    if (const Result<> done = read(); !done) return fail(done.error());
+  }
+  return lost;
+}
+
 Result<> accept_losses(Client& client, const Job& job, const Wait& wait) {
   constexpr std::size_t kMostNamed = 8;
   const auto session = Client::State::session_of(client, wait);

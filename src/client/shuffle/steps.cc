@@ -2,6 +2,9 @@
 
 #include <bit>
 
+#include "client/client_state.h"
+#include "client/keys.h"
+
 namespace plasmid::shuffles {
 namespace {
 
@@ -24,8 +27,10 @@ Wait Steps::wait(Duration most) const {
 }
 
 Result<Keyed> Steps::name(const KeyWrite& write) {
-  return client_.write_keys(shuffle_.job, std::span(&write, 1), wait())
-      .map([](const std::vector<Keyed>& named) { return named.front(); });
+  const Wait left = wait();
+  Deadline deadline(left);
+  return name_own_object(Client::State::session_of(client_, left), shuffle_.job.id, write,
+                         deadline);
 }
 
 Result<Keyed> Steps::put_and_name(Bytes bytes, std::string_view key, const KeyTag& tag,

@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "client/client_state.h"
+#include "client/shuffle/losses.h"
 #include "client/shuffle/steps.h"
 
 namespace plasmid {
@@ -222,7 +223,6 @@ class Attempt {
   Rows own_rows() const;
   Result<std::optional<Keyed>> offer(const Rows& rows, const ObjectId& replaces, Steps& steps);
   Result<> probe(std::span<const Ref> packs, Steps& steps);
-  Result<Set<ObjectId>> find_lost(std::span<const Ref> packs, Steps& steps);
   Result<> mend(Steps& steps);
   Result<> give_way_to_other_pieces(const Keyed& first, Steps& steps);
 
@@ -350,20 +350,6 @@ Result<> Attempt::probe(std::span<const Ref> packs, Steps& steps) {
   return {};
 }
 
-// It reads them whole, since a probe would miss damage.
-Result<Set<ObjectId>> Attempt::find_lost(std::span<const Ref> packs, Steps& steps) {
-  Result<Stream> stream = client_->stream(packs);
-  if (!stream) return fail(stream.error());
-  for (Set<ObjectId> lost;;) {
-    const auto item = stream->next(steps.wait());
-    if (!item) return fail(item.error());
-    if (!*item) return lost;
-    const auto& [pack, view] = **item;
-    if (!view && !is_loss(view.error())) return fail(view.error());
-    if (!view) lost.insert(pack.id);
-  }
-}
-
 // A rerun saves only the groups that have a loss, and so needs no room for the rest.
 Result<> Attempt::look_for_winner(Steps& steps) {
   if (std::exchange(has_looked_, true)) return {};
@@ -378,11 +364,12 @@ Result<> Attempt::examine(const Keyed& first, Steps& steps) {
   const Result<View> manifest = client_->get(first.ref, {steps.wait()});
   if (!manifest) return is_loss(manifest.error()) ? Result<>() : fail(manifest.error());
   winner.rows = rows_in(manifest->bytes(), groups);
-  return find_lost(packs_in(winner.rows), steps).map([&](const Set<ObjectId>& lost) {
-    const auto is_lost = [&](const Ref& pack) { return lost.contains(pack.id); };
-    for (std::size_t group = 0; group < groups; ++group)
-      winner.is_sound[group] = std::ranges::none_of(winner.rows[group], is_lost);
-  });
+  return find_lost(*client_, packs_in(winner.rows), capacity_ / 8, steps)
+      .map([&](const Set<ObjectId>& lost) {
+        const auto is_lost = [&](const Ref& pack) { return lost.contains(pack.id); };
+        for (std::size_t group = 0; group < groups; ++group)
+          winner.is_sound[group] = std::ranges::none_of(winner.rows[group], is_lost);
+      });
 }
 
 // The same pieces take the place of the winner's, but only in the groups that have a loss.

@@ -53,13 +53,12 @@ std::vector<wire::Outcome> PushRequest::next_outcomes(std::size_t most) {
 void PushRequest::on_done() {
   auto* scatter = order_->scatter != 0 ? worker_.find_request<Scatter>(order_->scatter) : nullptr;
   if (order_->keep == wire::Keep::kScattered) {
-    for (PeerId last = kSelf; const PushOrder::Item& item : order_->items) {
+    for (const PushOrder::Item& item : order_->items) {
       if (item.failure.code == ErrorCode::kNodeUnreachable && scatter != nullptr)
         scatter->on_failed_at(item.to);
       if (item.failure) continue;
       worker_.open_puts().on_stored(item.ref.id);
-      if (scatter != nullptr && std::exchange(last, item.to) != item.to)
-        scatter->on_stored_at(item.to);
+      if (scatter != nullptr && item.to != kSelf) scatter->on_stored_at(item.to, item.ref.id);
     }
   }
   if (scatter != nullptr) scatter->on_sent();

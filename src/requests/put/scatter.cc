@@ -115,9 +115,34 @@ bool Scatter::has_lost_a_home() {
   return false;
 }
 
-void Scatter::on_stored_at(PeerId home) {
-  std::optional<std::uint64_t>& life = holding_[home].life;
-  if (!life) life = transfer_.peers().incarnation(home);
+void Scatter::on_stored_at(PeerId home, const ObjectId& object) {
+  Home& state = holding_[home];
+  if (!state.life) state.life = transfer_.peers().incarnation(home);
+  if (!is_in_job_ || copies_of(object.owner) > 1) return;
+  auto* last = state.sole.empty() ? nullptr : &state.sole.back();
+  if (last != nullptr && object == ObjectId{last->first.owner, last->first.number + last->second}) {
+    ++last->second;
+  } else {
+    state.sole.emplace_back(object, 1);
+  }
+}
+
+// A home that has left with notice has handed its objects on, and their steward has heard so.
+bool Scatter::has_lost_any(const Home& home, std::optional<Address> silent) const {
+  for (const auto& [first, count] : home.sole) {
+    jobs::Steward* steward = worker_.tools().jobs->find_steward(first.owner);
+    if (steward == nullptr) return true;
+    const Directory& directory = steward->directory();
+    const auto is_at_hand = [&](const Location& at) {
+      return at.has_copy() && !directory.holders().is_down(at.holder()) &&
+             directory.holders().address(at.holder()) != silent;
+    };
+    for (std::uint64_t number = first.number; number < first.number + count; ++number) {
+      const Record* record = directory.records().find(number);
+      if (record != nullptr && std::ranges::none_of(record->locations, is_at_hand)) return true;
+    }
+  }
+  return false;
 }
 
 void Scatter::on_failed_at(PeerId home) {
@@ -133,10 +158,11 @@ std::vector<wire::Outcome> Scatter::lost_homes() const {
     if (home == kSelf) continue;
     const Address& address = transfer_.peers().address(home);
     const std::optional<std::uint64_t> life = transfer_.peers().incarnation(home);
-    if (state.life && life && life != state.life) {
+    if (transfer_.detector().is_unreachable(home) || transfer_.lateness().is_silent(home)) {
+      if (has_lost_any(state, address))
+        lost.push_back({0, {ErrorCode::kNodeUnreachable, Cause::kSilent, address}});
+    } else if (state.life && life && life != state.life && has_lost_any(state, std::nullopt)) {
       lost.push_back({0, {ErrorCode::kNodeUnreachable, Cause::kNoCopy, address}});
-    } else if (transfer_.detector().is_unreachable(home) || transfer_.lateness().is_silent(home)) {
-      lost.push_back({0, {ErrorCode::kNodeUnreachable, Cause::kSilent, address}});
     }
   }
   return lost;

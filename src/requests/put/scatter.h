@@ -40,7 +40,7 @@ class Scatter final : public Request,
   }
   // A staged batch has been sealed, and has been stored or has failed.
   void on_sending() { ++sending_; }
-  void on_stored_at(PeerId home);
+  void on_stored_at(PeerId home, const ObjectId& object);
   void on_failed_at(PeerId home);
   // Of those that have stored some of this attempt's objects.
   std::vector<wire::Outcome> lost_homes() const;
@@ -51,7 +51,11 @@ class Scatter final : public Request,
   struct Home {
     std::optional<std::uint64_t> life;  // That stored the first.
     std::optional<Lateness::Watch> watch;
+    std::vector<std::pair<ObjectId, std::uint64_t>>
+        sole;  // Runs of objects with one copy: the first, and how many.
   };
+
+  bool has_lost_any(const Home& home, std::optional<Address> silent) const;
 
   void flush() override;
   void on_begun() override;

@@ -40,6 +40,24 @@ def test_a_scatter_of_one_copy_confirms_and_lists_nothing_that_a_home_has_lost(
     wait_until(lambda: set(when_whole(store.refs, job)) == set(call.result()), "all are listed")
 
 
+def test_a_scatter_of_one_copy_keeps_what_a_home_has_handed_on(start_testbed, background):
+    testbed = start_testbed(4, timeout=2 * TIMEOUT)
+    store, leaver = testbed.connect(0), testbed.connect(1)
+    job = store.job("cohort", copies=1)
+    buffers = [pattern(number, 100 * KIB) for number in range(200)]
+    homes = [leaver.node] + [testbed.nodes[2].name] * 199
+    testbed.wires[0][2].bytes_a_second = 100 * KIB
+    call = background(testbed.connect(0).scatter, buffers, homes, job=job)
+    wait_until(lambda: leaver.stats()["store_primary_bytes"], "one is saved")
+    leaver.close()
+    testbed.nodes[1].process.terminate()
+    assert testbed.nodes[1].process.wait() == 0
+    wait_until(lambda: homes[0] not in store.nodes(), "it has left")
+    testbed.speed_up(0)
+    assert store.get_many(call.result()) == buffers
+    assert call.result()[0].home == homes[0]
+
+
 def test_a_list_has_what_keys_name_and_no_loser(here, there, background):
     job = here.job("cohort")
     buffers = [pattern(number, KIB) for number in range(50)]

@@ -12,12 +12,15 @@ import pytest
 import plasmid
 from faults import TIMEOUT, raises_in_time
 from listings import wait_for_counts
+from plasmid_bench import network
 from support import (
     KIB,
     PATIENCE_SECONDS,
     PROGRAM,
+    flip_bit,
     frozen,
     in_parallel,
+    pattern,
     run,
     wait_until,
     wait_until_empty,
@@ -211,6 +214,44 @@ def test_a_rerun_raises_if_the_winners_pieces_are_lost_while_it_runs(start_clust
         store.write_shuffle(shuffle, 0, pieces())
     assert store.write_shuffle(shuffle, 0, written) is False
     assert list(store.read_shuffle(shuffle, 0)) == written
+
+
+def test_a_winner_whose_answer_is_lost_keeps_what_a_rerun_has_kept(start_testbed, background):
+    testbed = start_testbed(4, timeout=15 * TIMEOUT)
+    other = testbed.connect(1)
+    homes = [node.name for node in testbed.nodes[2:]]
+    shuffle = other.shuffle(other.job("j", copies=1), "s", 1, 2, nodes=homes)
+    written = [(number % 2, pattern(number, 1024 * KIB)) for number in range(20)]
+    answers = testbed.relays.wires[network.CATALOG][0].open
+
+    def pieces():
+        yield from written
+        answers.clear()
+
+    def read(partition: int) -> list:
+        return [(partition, view) for _, view in other.read_shuffle(shuffle, partition)]
+
+    winner = background(testbed.connect(0).write_shuffle, shuffle, 0, pieces())
+    assert read(0) == written[::2]
+    flip_bit(testbed.nodes[3], written[1][1], 100)
+    assert other.write_shuffle(shuffle, 0, written) is False
+    testbed.relays.break_connections()
+    answers.set()
+    assert winner.result() is True
+    assert (read(0), read(1)) == (written[::2], written[1::2])
+
+
+def test_a_rerun_reads_packs_that_are_larger_than_its_own_store(start_cluster):
+    cluster = start_cluster(2, store="128MiB")
+    cluster.nodes[1].command = [
+        word.replace("128MiB", "16MiB") for word in cluster.nodes[1].command
+    ]
+    cluster.nodes[1].restart()
+    large, small = cluster.connect(0), cluster.connect(1)
+    assert small.stats()["store_capacity_bytes"] == 16 * 1024 * KIB
+    shuffle = large.shuffle(large.job("j", copies=1), "s", 1, 1, nodes=[large.node])
+    written = [(0, bytes(20 * 1024 * KIB))]
+    assert [store.write_shuffle(shuffle, 0, written) for store in (large, small)] == [True, False]
 
 
 def test_a_loss_in_a_shuffle_is_accepted_unless_it_is_of_pieces(start_cluster):
