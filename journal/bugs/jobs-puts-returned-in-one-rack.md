@@ -2,7 +2,7 @@
 
 Status: fixed.
 
-**Who found it.** Three independent testers (models), at 831657b4.
+**Who found it.** Three independent testers (models), at 831657b4. Seeds 17000702547 and 20000700227 had shown the hedge at 6085b249, and were traced only afterwards.
 
 **How it showed.** A put returned, its rack lost power before the steward had moved a copy, and the object was lost, though another rack was up and empty. There were four ways:
 

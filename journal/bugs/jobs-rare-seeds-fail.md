@@ -23,7 +23,7 @@ In one seed of 1,000 of `job-cases` (18000000939, at "Strike a failed put's numb
 In 17000005037 and 24000500286 the checker seems to be at fault, which is not proved. At e7ed1529, 4,000 new seeds of `jobs` and as many of `dataset-waves` all passed.
 
 At 6085b249, 4,000 new seeds of each of six kinds of jobs gave six failures, and no loss among them. In 23000702507 `locations` left out a holder that ran 16 times slower and whose probe was overdue, so its owner had just replaced it.
-These are not traced: 17000702547 and 20000700227 left primaries in too few racks, 19000701904 and 20000700303 passed over a home without cause, and 20000702665 read a master copy twice.
+In 17000702547 and 20000700227 a founder that kept no copy hedged within a rack, which is [fixed](jobs-puts-returned-in-one-rack.md). These are not traced: 19000701904 and 20000700303 passed over a home without cause, and 20000702665 read a master copy twice.
 
 Seed 17000006140 led to [a fix](jobs-two-stewards-undid-each-other.md). In seed 20000007651 a put seemed to return with a primary too few, which was the checker's fault.
 The holder had confirmed the commit, as 6a asks, and then found the copy damaged in the same round. The checker looked only between rounds, and so never saw that copy committed. It now reads commits off the wire, and the same run passes.
