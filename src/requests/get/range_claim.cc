@@ -15,9 +15,10 @@ std::uint64_t size_wanted(const wire::ClaimedRanges& item) {
 
 }  // namespace
 
-// Its Verify may have been refused for want of heap.
+// Its Verify may have been refused, for want of heap or because the node is closing.
 bool Worker::on_claim(const wire::In<wire::ClaimRanges>& claim) {
-  if (find_request<Verify>(claim.verify) != nullptr) return start<RangeClaim>(claim.tag, claim);
+  if (find_request<Verify>(claim.verify) != nullptr || tools_.context.closing)
+    return start<RangeClaim>(claim.tag, claim);
   const Error error = no_heap(tools_);
   wire::append(outbox(), wire::Rejected{claim.tag, static_cast<std::uint32_t>(error.code), 1},
                error.message);
@@ -99,7 +100,9 @@ Allocated RangeClaim::try_allocate() {
   planned_pins_ = 0;
   const bool has_spared_pins = std::exchange(has_spared_pins_, false);
   if (const auto first = std::exchange(with_rooms_, {})) return tl::unexpected(*first);
-  const std::uint64_t by_spilling = admission_.obtainable_within_limit() - store_.obtainable();
+  const bool has_disk_stalled = worker_.tools().spill_file.busy_for() >= context_.length_of(1);
+  const std::uint64_t by_spilling =
+      has_disk_stalled ? 0 : admission_.obtainable_within_limit() - store_.obtainable();
   if (!has_spared_pins || taken.error().lacking <= by_spilling) return taken;
   with_rooms_ = taken.error();
   return try_allocate();

@@ -7,7 +7,15 @@ import pytest
 
 import plasmid
 from faults import TIMEOUT
-from support import KIB, MIB, PATIENCE_SECONDS, in_parallel, pattern, wait_until_queued
+from support import (
+    KIB,
+    MIB,
+    PATIENCE_SECONDS,
+    in_parallel,
+    pattern,
+    switch_to_hang_disk,
+    wait_until_queued,
+)
 
 STORE = 16 * MIB
 
@@ -137,3 +145,14 @@ def test_a_put_is_not_starved_by_ranges_whose_views_overlap(start_cluster, backg
     finally:
         is_over.set()
     assert [reader.result() for reader in readers] == [None] * 4
+
+
+def test_ranges_of_objects_in_memory_do_not_wait_for_a_hung_disk(start_cluster, scratch, tmp_path):
+    cluster = start_cluster(1, store=STORE, spill_dir=scratch, full_timeout=10 * PATIENCE_SECONDS)
+    switch = switch_to_hang_disk(cluster.nodes[0], tmp_path)
+    store, datas = cluster.connect(), [pattern(number, MIB) for number in range(15)]
+    objects = dict(zip(store.put_many(datas), datas, strict=True))
+    ranges, wanted = ranges_of(objects, 400 * KIB)
+    switch.touch()
+    assert store.get_ranges(ranges, PATIENCE_SECONDS) == wanted
+    switch.unlink()
