@@ -37,5 +37,7 @@ In the last, the catalog peaked at 314 MB while it allowed a round 64 MiB, and a
 ## What it costs
 A node has four listings open with the catalog at a time, so it makes at most four in a round trip. A question that its steward has dropped is repeated after four ticks instead of one while others wait.
 
-## A wrong guess
+## Wrong guesses
+Calls for locations that waited in line still asked all members after a fifth of `--timeout`. An independent tester (a model) showed that those answers then filled a slow link, so that a steward's short pause failed the lists beside them. They now do so only after three fifths.
+
 A call's patience was first renewed by any line that it stood in. A list reads the catalog again at each beat, so beside other listings it would never have given up on a silent steward. Only the line that the call depends on counts now, and only until its question has had a turn.

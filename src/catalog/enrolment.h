@@ -32,6 +32,11 @@ class Enrolment final : private Follower {
   std::string name_of(const Address& address) const;
   // The oldest that the catalog, or any member that it records, has for its newest.
   std::uint16_t oldest_protocol() const;
+  // A member's newest. Zero if the catalog has not told of it.
+  std::uint16_t protocol_of(const Address& address) const {
+    const auto member = members_.find(address);
+    return member == members_.end() ? 0 : member->second.protocol;
+  }
   // Of the catalog's record, as far as this node has it.
   std::uint32_t version() const { return version_; }
 

@@ -37,13 +37,14 @@ struct Settings {
   Duration wall_offset{};  // Added to a Time, it gives the time since 1970.
   // Earlier incarnations of this name that are proved to have ended. See LivesFile.
   std::vector<std::uint64_t> ended_lives{};
-  std::uint64_t quota_bytes = 0;          // Of one owner's primaries. Zero: no limit.
-  std::uint64_t spill_bytes = 0;          // The limit of the spill file, if there is a Disk.
-  std::uint64_t spill_buffer_bytes = 0;   // For SpillBuffers, at the end of the memory.
-  std::size_t drops_in_step = 8192;       // Copies of a lost owner, dropped in one round.
-  std::size_t fewest_turns = 16;          // See jobs::Turns.
-  std::size_t reads_in_slice = 8192;      // Of a gather. About so many begin in one round.
-  std::size_t most_open_reads = 1 << 18;  // Of all gathers, but for a few of each.
+  std::uint64_t quota_bytes = 0;              // Of one owner's primaries. Zero: no limit.
+  std::uint64_t spill_bytes = 0;              // The limit of the spill file, if there is a Disk.
+  std::uint64_t spill_buffer_bytes = 0;       // For SpillBuffers, at the end of the memory.
+  std::size_t drops_in_step = 8192;           // Copies of a lost owner, dropped in one round.
+  std::size_t fewest_turns = 16;              // See jobs::Turns.
+  std::size_t most_single_roll_calls = 2048;  // In a timeout. See jobs::Surveys.
+  std::size_t reads_in_slice = 8192;          // Of a gather. About so many begin in one round.
+  std::size_t most_open_reads = 1 << 18;      // Of all gathers, but for a few of each.
   // The grants that a connection may have open until its holder says otherwise, and all that a
   // holder with heap enough lets its readers have together.
   std::size_t first_grants = wire::kMostGrants;

@@ -258,8 +258,10 @@ void LocateCall::ask_steward() {
   ask(cluster_.shares.steward_of(cluster_.shares.learn(share_).id));
 }
 
-// All the calls that wait for a silent steward come to this together.
+// All the calls that wait for a silent steward come to this together, and the members' answers are
+// long too. So they wait until it is more than a pause.
 void LocateCall::ask_members() {
+  if (turn_.is_waiting() && !has_heard_steward_ && age_ < kGiveUpAfter - kAskAfter) return;
   const std::uint64_t bytes =
       cluster_.roster.everyone().size() * numbers_.size() * sizeof(ObjectId);
   if (turn_.is_waiting() && !cluster_.tools.heap.take(bytes, HeapBudget::Use::kOptional)) return;
@@ -288,7 +290,7 @@ void LocateCall::on_answer(PeerId from, const wire::In<wire::Located>& located) 
 void LocateCall::on_answer(PeerId from, const wire::Recorded& /*recorded*/) {
   claims_.try_emplace(cluster_.peers.address(from));
   const bool may_be_all = age_ < kAskAfter && claims_.size() >= cluster_.roster.everyone().size();
-  if (may_be_all) ask(cluster_.shares.steward_of(cluster_.shares.learn(share_).id));
+  if (may_be_all) ask_steward();
 }
 
 std::vector<wire::Whereabouts> LocateCall::with_claims(std::span<const wire::Whereabouts> found,

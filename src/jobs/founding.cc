@@ -1,4 +1,6 @@
 // The part of Jobs that begins shares, as their founder or their heir.
+#include "catalog/enrolment.h"
+#include "core/core.h"
 #include "jobs/jobs.h"
 #include "wire/dataset_names.h"
 
@@ -47,6 +49,15 @@ void Jobs::on_inherit(std::span<const wire::UnkeptShare> shares) {
     if (steward != nullptr ? steward->is_partial() : turns_.is_waiting(route.owner))
       cluster_.uncounted.set_objects(route.owner, objects);
   }
+}
+
+Roll* Jobs::wake_roll(OwnerId share) {
+  Steward* steward = find_steward(share);
+  return steward != nullptr ? &steward->roll() : nullptr;
+}
+
+std::uint16_t Jobs::protocol_of(const Address& member) const {
+  return core_.enrolment().protocol_of(member);
 }
 
 }  // namespace plasmid::jobs

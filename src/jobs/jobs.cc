@@ -89,8 +89,8 @@ Steward* Jobs::steward_for(Share& share) {
 // A list can name a share before its founder has the catalog's answer, which makes that its heir.
 Steward& Jobs::appoint(Share& share, bool is_founder, wire::NumberRange window) {
   if (stewards_.contains(share.id)) core_.remove_steward(share.id);
-  auto& steward = stewards_[share.id] =
-      std::make_unique<Steward>(cluster_, agenda_, share, is_founder, window);
+  auto& steward = stewards_[share.id] = std::make_unique<Steward>(
+      cluster_, agenda_, share, is_founder, window, is_founder ? nullptr : surveys_.join(share.id));
   core_.add_steward(share.id, [of = steward.get()]() -> Buffer& { return of->inbox(); });
   frees_.follow(share);
   return *steward;
@@ -180,6 +180,8 @@ bool Jobs::on_job_message(PeerId from, const wire::Message& message) {
       [&](const wire::In<wire::TellFrees>& frees) { return on_frees(frees); },
       [&](const wire::Recorded& recorded) { on_recorded(from, recorded); },
       [&](const wire::RollCall& call) { return on_roll_call(from, call); },
+      [&](const wire::In<wire::AskKnown>& ask) { surveys_.answer(from, ask); },
+      [&](const wire::In<wire::Known>& known) { surveys_.on_known(from, known); },
       [&](const wire::In<wire::Holdings>& report) { on_holdings(from, report); },
       [&](const wire::In<wire::HoldingsNoted>& noted) { reports_.on_noted(from, noted); },
       [&](const wire::AskRefs& ask) {
@@ -335,6 +337,7 @@ void Jobs::on_time() {
   review_some_shares();
   if (provisionals_.has_work()) provisionals_.drop_some();
   closer_.on_time();
+  surveys_.on_time();
   has_swept_ = false;
 }
 
@@ -363,6 +366,7 @@ void Jobs::tick() {
     next.follow(seen);
   });
   turns_.tick();
+  surveys_.tick();
   for (auto next = calls_.begin(); next != calls_.end();) (next++)->second->tick();
 }
 
@@ -393,7 +397,7 @@ void Jobs::flush() {
   const bool needs_ticks = agenda_.needs_ticks() || uses_.needs_ticks() ||
                            missed_frees_.needs_ticks() || !calls_.empty() || seeks_.needs_ticks() ||
                            reports_.needs_ticks() || provisionals_.needs_ticks() ||
-                           turns_.needs_ticks();
+                           turns_.needs_ticks() || surveys_.needs_ticks();
   const Time now = cluster_.context.now;
   guarded_at_ = cluster_.tools.guards.idle() ? kNever : now;
   ticks_.run_if(needs_ticks, now);
@@ -422,7 +426,8 @@ Time Jobs::deadline() const {
   if (has_steps || view_version_ != cluster_.shares.version()) return cluster_.context.now;
   return std::min({ticks_.deadline(), rounds_.deadline(), beats_.deadline(), reports_.deadline(),
                    agenda_.deadline(), publisher_.deadline(), closer_.deadline(),
-                   forwarder_.deadline(), answers_.deadline(), cluster_.tools.lines.deadline(),
+                   forwarder_.deadline(), answers_.deadline(), surveys_.deadline(),
+                   cluster_.tools.lines.deadline(),
                    ending_.empty() ? kNever : ending_.front().first});
 }
 

@@ -103,6 +103,8 @@ class Jobs {
   void on_description(PeerId from, const wire::Describe& said);
   void on_inherit(std::span<const wire::UnkeptShare> shares);
   void tell_of(const Share& share, PeerId node);
+  Roll* wake_roll(OwnerId share);
+  std::uint16_t protocol_of(const Address& member) const;
   Steward* steward_for(Share& share);
   Steward& appoint(Share& share, bool is_founder, wire::NumberRange window = {});
   void resign(OwnerId id);
@@ -133,6 +135,9 @@ class Jobs {
   WitnessLog witness_log_{cluster_};
   Forwarder forwarder_{cluster_, witness_log_, reports_};
   Will will_{cluster_, *this};
+  Surveys surveys_{
+      cluster_,
+      {std::bind_front(&Jobs::wake_roll, this), std::bind_front(&Jobs::protocol_of, this)}};
   StewardAgenda agenda_;
   Stewards stewards_;
   Turns turns_{cluster_, stewards_, [this](Share& share) { steward_for(share); },

@@ -10,8 +10,13 @@ constexpr std::size_t kMostNamed = wire::kMostUnheardNamed;
 
 }  // namespace
 
-Roll::Roll(Cluster& cluster, const wire::Route& share, bool is_founder, wire::NumberRange window)
-    : cluster_(cluster), share_(share), is_founder_(is_founder), window_(window) {
+Roll::Roll(Cluster& cluster, const wire::Route& share, bool is_founder, wire::NumberRange window,
+           std::shared_ptr<Survey> survey)
+    : cluster_(cluster),
+      share_(share),
+      is_founder_(is_founder),
+      window_(window),
+      survey_(std::move(survey)) {
   on_new_view();
 }
 
@@ -43,6 +48,15 @@ void Roll::recount(PeerId node) {
   unsettle();
   quiet_for_ = 0;
   ask(node);
+}
+
+void Roll::count_in(PeerId node) {
+  if (survey_ && !members_.contains(node)) recount(node);
+}
+
+// A verdict needs the word of every member.
+void Roll::count_everyone() {
+  if (std::exchange(survey_, {})) on_new_view();
 }
 
 // Reports of an old term may still be on their way when a new one begins.
@@ -79,6 +93,7 @@ bool Roll::has_counted(PeerId node) const {
 }
 
 bool Roll::awaits_only_the_silent() const {
+  if (survey_ && survey_->is_moving() && !survey_->awaits_only_the_silent()) return false;
   return std::ranges::all_of(uncounted_, [this](PeerId node) {
     return silent_.contains(node) || cluster_.shares.is_silent(cluster_.peers.address(node));
   });
@@ -87,6 +102,7 @@ bool Roll::awaits_only_the_silent() const {
 // The first reader's call begins at once. Those that follow share one in each tick.
 bool Roll::has_missed(std::uint64_t number) {
   constexpr std::size_t kMostSought = 1 << 18;
+  count_everyone();
   unsought_for_ = 0;
   if (const std::uint64_t* call = find_in(sought_, number)) {
     return *call <= ended_call_ && cluster_.is_caught_up();
@@ -107,6 +123,7 @@ bool Roll::is_settled_by(std::uint64_t call) const {
 }
 
 void Roll::settle(std::uint64_t call) {
+  count_everyone();
   if (call_ < std::max(call, unsettled_in_ + 1))
     is_calling_ ? void(wants_call_ = true) : begin_call();
 }
@@ -190,6 +207,7 @@ void Roll::on_new_view() {
     if (is_founder_) away_.insert(entry.first);
     return true;
   });
+  if (survey_) return survey_->follow_view();
   const std::vector<PeerId> nodes =
       is_founder_ ? std::vector(away_.begin(), away_.end()) : cluster_.present();
   for (const PeerId node : nodes) {

@@ -12,28 +12,35 @@
 #include <set>
 #include <vector>
 
-#include "jobs/cluster.h"
+#include "jobs/surveys.h"
 
 namespace plasmid::jobs {
 
 class Roll {
  public:
-  // The node that made the share needs no census.
-  Roll(Cluster& cluster, const wire::Route& share, bool is_founder, wire::NumberRange window);
+  // The node that made the share needs no census. An heir with a `survey` needs it only of the
+  // members that the survey names, until it has to make a call.
+  Roll(Cluster& cluster, const wire::Route& share, bool is_founder, wire::NumberRange window,
+       std::shared_ptr<Survey> survey);
 
   // Whether the report belongs to a feed that this steward has heard from its start.
   bool accepts(PeerId from, const wire::Holdings& report);
   void on_report(PeerId from, const wire::In<wire::Holdings>& report, bool is_all_recorded);
   // Has it report all its copies again.
   void recount(PeerId node);
+  // The same, if a survey is the only reason not to have asked it.
+  void count_in(PeerId node);
 
   // Every member that is present has reported all its copies, and all have been recorded.
   bool is_complete() const { return have_all_answered() && unrecorded_.empty(); }
-  bool have_all_answered() const { return uncounted_.empty() && knows_members(); }
+  bool have_all_answered() const {
+    return uncounted_.empty() && knows_members() && (!survey_ || survey_->is_answered());
+  }
   bool has_counted(PeerId node) const;
   // The census is still getting somewhere, so a repair now might be needless.
   bool is_counting() const {
-    return quiet_for_ < kAskAfter && !std::ranges::includes(silent_, uncounted_);
+    return (quiet_for_ < kAskAfter && !std::ranges::includes(silent_, uncounted_)) ||
+           (survey_ && survey_->is_moving());
   }
   // All that it waits for are silent by the view. Their copies are to be replaced in any case.
   bool awaits_only_the_silent() const;
@@ -76,6 +83,7 @@ class Roll {
   bool is_recent(Time left_at) const;
   Member& member(PeerId node);
   void ask(PeerId node);
+  void count_everyone();
   void begin_call();
   void end_call();
   void void_calls();
@@ -84,6 +92,7 @@ class Roll {
   const wire::Route share_;
   const bool is_founder_;
   const wire::NumberRange window_;
+  std::shared_ptr<Survey> survey_;
   std::map<PeerId, Member> members_;
   std::set<PeerId> away_;  // A founder counts them again when they are back.
   std::set<PeerId> uncounted_;

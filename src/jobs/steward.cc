@@ -21,7 +21,7 @@ void deliver_all(Buffer& messages, Handle handle) {
 }  // namespace
 
 Steward::Steward(Cluster& cluster, StewardAgenda& agenda, Share& share, bool is_founder,
-                 wire::NumberRange window)
+                 wire::NumberRange window, std::shared_ptr<Survey> survey)
     : cluster_(cluster),
       agenda_(agenda),
       share_(share),
@@ -34,7 +34,7 @@ Steward::Steward(Cluster& cluster, StewardAgenda& agenda, Share& share, bool is_
             return take_heap(bytes, is_optional ? Use::kOptional : Use::kReading);
           },
           [this](std::uint64_t bytes) { return permit_.ask(bytes); }),
-      roll_(cluster, share.route(), is_founder, window) {
+      roll_(cluster, share.route(), is_founder, window, std::move(survey)) {
   directory().rely_on_node_for_pauses();
   enlist(agenda_.restless, *this);
   if (is_founder) reported_.emplace();

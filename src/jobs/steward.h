@@ -30,7 +30,7 @@ struct StewardAgenda : Agenda<Steward> {
 class Steward : public Agenda<Steward>::Entry, public ListHook<Steward> {
  public:
   Steward(Cluster& cluster, StewardAgenda& agenda, Share& share, bool is_founder,
-          wire::NumberRange window);
+          wire::NumberRange window, std::shared_ptr<Survey> survey);
 
   Share& share() const { return share_; }
   Buffer& inbox() { return wake().heard_; }

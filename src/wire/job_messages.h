@@ -70,6 +70,20 @@ struct RollCall {
   std::uint64_t is_founder = 0;  // Zero: the steward is an heir, and hears of no provisional copy.
 };
 
+// An heir to a member, since kChecksSince. Items: shares. Answered by Known.
+struct AskKnown {
+  static constexpr std::uint32_t kKind = 871;
+  using Item = OwnerId;
+  Tag tag;
+};
+
+// Items: those of them that the member has heard of. It has no copy of the others.
+struct Known {
+  static constexpr std::uint32_t kKind = 872;
+  using Item = OwnerId;
+  Tag tag;
+};
+
 // The term in which the node that made a share hears of all its copies from the start.
 inline constexpr std::uint64_t kFirstTerm = 0;
 // A holder that has a new steward reports in this one, which only asks for a RollCall.
@@ -194,8 +208,9 @@ struct AskCommit {
   Route share;
 };
 
-using JobPeerKinds = Kinds<Describe, Ended, TellFrees, Recorded, RollCall, Holdings, HoldingsNoted,
-                           AskRefs, RefPage, Seek, WriteTerm, Forwarded, Commit, Committed,
-                           AskCommit, AskWitnessed, Witnessed, Inherit, Bequest, BequestTaken>;
+using JobPeerKinds =
+    Kinds<Describe, Ended, TellFrees, Recorded, RollCall, Holdings, HoldingsNoted, AskRefs, RefPage,
+          Seek, WriteTerm, Forwarded, Commit, Committed, AskCommit, AskWitnessed, Witnessed,
+          Inherit, AskKnown, Known, Bequest, BequestTaken>;
 
 }  // namespace plasmid::wire

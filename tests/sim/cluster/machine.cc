@@ -26,6 +26,7 @@ wire::Rack rack_of(NodeId id, const Scenario& scenario) {
 void shrink_limits(Settings& settings, std::uint64_t variety) {
   settings.drops_in_step = 1 + (variety % 8);
   settings.fewest_turns = 1 + (variety % 3);
+  settings.most_single_roll_calls = variety % 11 < 4 ? 0U : 2048U;
   settings.reads_in_slice = variety % 7 < 3 ? 3U : 8192U;
   settings.most_open_reads = variety % 7 < 1 ? 6U : 1U << 18;
   settings.first_grants = variety % 5 == 0 ? 16U : 128U;

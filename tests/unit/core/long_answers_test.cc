@@ -92,6 +92,12 @@ TEST_F(LongAnswers, AreAskedForAFewAtATimeAndALineThatMovesFailsNobody) {
   for (const auto& holders : answers) EXPECT_FALSE(holders.for_the_rest);
 }
 
+TEST_F(LongAnswers, ThatWaitInLineDoNotAllTurnToTheMembersInAShortPause) {
+  locate(200);
+  pass(kTicksPerTimeout / 2);
+  EXPECT_LE(take<wire::Seek>(sent_to(1)).size(), 20);
+}
+
 TEST_F(LongAnswers, ThatASilentStewardOwesAllEndWithinOneTimeout) {
   locate(200);
   pass(kTicksPerTimeout);
