@@ -27,9 +27,11 @@ class Addresses {
     pass_ = catalogs();
   }
 
-  // What a standby has named takes the place of what one named before.
-  void set_leader(std::span<const Address> addresses) {
-    leader_.assign(addresses.begin(), addresses.end());
+  // By a standby. A further address slows every pass, so it is taken up only in place of an earlier
+  // one, if no other catalog is known, or if the others have long failed.
+  void on_leader_named(std::span<const Address> addresses, bool is_overdue) {
+    if (!leader_.empty() || catalogs().size() <= 1 || is_overdue)
+      leader_.assign(addresses.begin(), addresses.end());
   }
 
   // Each pass then begins with it.

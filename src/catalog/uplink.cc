@@ -273,10 +273,9 @@ void Uplink::on_answer() {
 }
 
 void Uplink::on_welcome(const wire::In<wire::CatalogWelcome>& welcome) {
-  // Each further address slows every pass, so a standby is believed only when the others fail.
   if (welcome.refusal == Cause::kCatalogAway) {
-    if (!welcome.items.empty() && (!has_another_ || lost_at_ + timeout_ <= context_.now))
-      addresses_.set_leader(welcome.items);
+    if (!welcome.items.empty())
+      addresses_.on_leader_named(welcome.items, lost_at_ <= context_.now - timeout_);
     lose(welcome.refusal);
   } else if (!welcome.items.empty()) {
     addresses_.learn(address_, welcome.items);

@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/random.h"
+#include "catalog/addresses.h"
 #include "catalog/server/etcd_client.h"
 #include "unit/support.h"
 
@@ -217,6 +218,16 @@ TEST_F(AboveEtcd, AKeyThatIsMissingFromTheLogIsNoticed) {
   for (int i = 0; i < 3; ++i) ASSERT_TRUE(leader_->commit(any_batch()));
   etcd_.keys.erase("/plasmid/log/0000000000000001");
   EXPECT_THROW(take_over(), std::runtime_error);
+}
+
+TEST(AStandbysWord, ReplacesTheLastLeaderAtOnce) {
+  const Address standby = Address::from_ipv4(1, 7100);
+  Addresses addresses;
+  addresses.set_given(std::span(&standby, 1));
+  for (const Address& leader : {Address::from_ipv4(2, 7100), Address::from_ipv4(3, 7100)}) {
+    addresses.on_leader_named(std::span(&leader, 1), false);
+    EXPECT_EQ(addresses.catalogs(), (std::vector{standby, leader}));
+  }
 }
 
 }  // namespace
