@@ -168,7 +168,7 @@ void plasmid_close(plasmid_client* client) { delete client; }
 plasmid_status plasmid_nodes(plasmid_client* client, plasmid_visitor visit, void* context) {
   return call([&] {
     given(visit, "visit");
-    for (const std::string& node : given(client, "client").nodes())
+    for (const std::string& node : take(given(client, "client").members()))
       visit(context, node.c_str(), nullptr);
   });
 }

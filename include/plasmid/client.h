@@ -303,8 +303,10 @@ class Client {
 
   // This node's name, as "HOST:PORT".
   const std::string& node() const;
-  // The members of the cluster that are up, as this node sees them. With `all`, also those that are
-  // down or draining. They are in order of address.
+  // The members that are up, in order of address. With `all`, also those that are down or draining.
+  // Fails if this node is away, or if it is silent and the timeout is not zero.
+  Result<std::vector<std::string>> members(bool all = false, const Wait& wait = {}) const;
+  // The same, but empty where that fails.
   std::vector<std::string> nodes(bool all = false, const Wait& wait = {}) const;
   // Declares a member gone for good: what waits for it fails, and its workers' objects are freed.
   // Unless forced, it is refused if that node answers.

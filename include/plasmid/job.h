@@ -35,7 +35,8 @@ struct Job {
   // Those of its objects that had no copy in reach, and those that had too few.
   std::uint64_t lost = 0;
   std::uint64_t short_of_copies = 0;
-  bool in_doubt = false;  // A node went while it was putting, and its last objects may be unknown.
+  bool in_doubt =
+      false;  // A node that was putting is unheard, and its last objects may be unknown.
   // Its driver is gone or out of reach, so it stays until that returns or somebody ends it.
   bool lacks_driver = false;
 };

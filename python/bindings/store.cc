@@ -74,12 +74,8 @@ class Store {
   Client& client() const { return *client_; }
   const std::string& node() const { return client_->node(); }
   std::vector<std::string> nodes(Timeout timeout, bool all) const {
-    return unwrap(blocking(
-        timeout,
-        [&](const Wait& wait) {
-          return Result<std::vector<std::string>>(client_->nodes(all, wait));
-        },
-        true));
+    return unwrap(
+        blocking(timeout, [&](const Wait& wait) { return client_->members(all, wait); }, true));
   }
 
   Ref put(nb::handle object, Timeout timeout, std::int64_t copies, bool detached, nb::handle job,

@@ -43,7 +43,7 @@ class Job:
     short_of_copies: int = 0
     """Those that had a copy, but too few."""
     in_doubt: bool = False
-    """Whether a node went while it was putting, so that its last objects may be unknown."""
+    """Whether a node that was putting is gone or unheard, so its last objects may be unknown."""
     _store: "Store | None"
 
     def __init__(self, *fields: object, _store: "Store | None" = None) -> None:

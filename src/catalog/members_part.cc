@@ -239,9 +239,12 @@ bool MembersPart::on_remove(const Call& call, const wire::RemoveLives& remove,
   std::set<std::uint64_t> lives;
   Duration timeout{};
   bool is_repeat = false;
-  for (auto next = by_address_.lower_bound({remove.address, 0, 0});
-       next != by_address_.end() && std::get<Address>(*next) == remove.address; ++next) {
-    const Life& life = lives_.at(std::get<std::uint64_t>(*next));
+  const Life* named = at(remove.address);
+  for (const auto& [incarnation, life] : lives_) {
+    // A machine may have come back under its name with another address.
+    const bool has_had_name =
+        named != nullptr && life.name == named->name && life.fate == LifeFate::kDisplaced;
+    if (life.address != remove.address && !has_had_name) continue;
     const bool has_changed = life.changed_at > remove.version;
     is_repeat = is_repeat || (has_changed && life.has_ended());
     if (life.has_ended() || (has_changed && life.fate == LifeFate::kMember) ||

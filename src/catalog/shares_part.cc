@@ -421,6 +421,8 @@ void SharesPart::on_closed(const Call& last) {
   if (const Set<OwnerId>* followed = find_in(followed_, last.session)) {
     for (const OwnerId id : *followed) std::erase(shares_.at(id).followers, last.session);
   }
+  if (const auto writer = writers_.find(last.incarnation); writer != writers_.end())
+    writer->second.hung_up_at = host_.now();
   followed_.erase(last.session);
   news_.erase(last.session);
   recounts_.erase(last.session);

@@ -60,6 +60,7 @@ class SharesPart final : public Part {
     Lives excused{};  // They have answered in advance, for this term.
     std::uint64_t company_size = 0;
     std::set<OwnerId> shares{};
+    Time hung_up_at = Time::min();  // Not stored.
   };
   // Writers mostly agree, so each list is kept once.
   struct Company {
@@ -109,6 +110,7 @@ class SharesPart final : public Part {
   void tell_totals(const Call& call);
   std::uint64_t process_of(std::uint64_t incarnation) const;
   bool hears(std::uint64_t incarnation) const;
+  bool is_out_of_date(const Share& share) const;
   bool may_hear(std::uint64_t incarnation) const;
   const Writer* closed_writer_of(const Share& share) const;
   bool may_lack_puts(OwnerId id, const Writer& writer) const;

@@ -33,6 +33,16 @@ bool SharesPart::may_hear(std::uint64_t incarnation) const {
          hears(incarnation);
 }
 
+// A founder that is cut from the catalog alone goes on putting, and no closer closes its shares.
+bool SharesPart::is_out_of_date(const Share& share) const {
+  if (!share.is_open || closed_writer_of(share) != nullptr) return false;
+  const SessionId* session = host_.session_of(share.founder);
+  const Time heard_at = session != nullptr
+                            ? host_.heard_at(*session)
+                            : std::max(loaded_at_, writers_.at(share.founder).hung_up_at);
+  return heard_at <= host_.now() - host_.options().timeout;
+}
+
 const SharesPart::Writer* SharesPart::closed_writer_of(const Share& share) const {
   const Writer* writer = share.is_open ? &writers_.at(share.founder) : nullptr;
   return writer != nullptr && writer->closed_at != 0 ? writer : nullptr;
@@ -246,7 +256,7 @@ void SharesPart::tell_totals(const Call& call) {
         total.bytes += live > 0 ? share.counts.bytes : 0;
         total.lost += lost_of(share);
         total.short_of_copies += std::min(live, share.counts.short_of_copies);
-        total.doubts += doubt_of(id, share) != 0 ? 1 : 0;
+        total.doubts += doubt_of(id, share) != 0 || is_out_of_date(share) ? 1 : 0;
       }
     }
     if (const auto* usages = find_in(usages_, job)) {

@@ -33,6 +33,15 @@ Uplink::~Uplink() {
   for (const auto& [tag, request] : requests_) request->uplink = nullptr;
 }
 
+// A dial of an address that the catalog's name has lost may hang for longer than calls wait.
+void Uplink::set_addresses(std::span<const Address> addresses) {
+  addresses_.set_given(addresses);
+  const bool is_waiting =
+      stage_ == Stage::kAwaitsWelcome || (is_connected() && away_since() != kNever);
+  if (is_waiting && !addresses.empty() && std::ranges::count(addresses, address_) == 0)
+    lose(Cause::kNone);
+}
+
 Buffer& Uplink::outbox() { return is_embedded() ? to_embedded_ : peers_.links().outbox(link_); }
 
 Pending Uplink::ask_encoded(Buffer request, Patience patience, OnReply on_reply) {

@@ -49,9 +49,7 @@ class Uplink final : public Client {
   Time gives_up_at(Time began) const override;
   Failure failure() const override;
   Cause last_refusal() const override { return refusal_; }
-  void set_addresses(std::span<const Address> addresses) override {
-    addresses_.set_given(addresses);
-  }
+  void set_addresses(std::span<const Address> addresses) override;
   bool is_embedded() const override { return !context_.settings.catalogs; }
   std::uint64_t cluster() const override { return cluster_; }
   std::uint16_t protocol() const override { return protocol_; }

@@ -154,9 +154,25 @@ void Client::release() && {
 
 const std::string& Client::node() const { return state_->node(); }
 
+// The node sends each change by itself, so any answer shows that the list is the latest.
+Result<std::vector<std::string>> Client::members(bool all, const Wait& wait) const {
+  const auto session = state_->session(wait);
+  if (!session->is_inherited()) {
+    Result<> is_current = session->check_usable();
+    if (is_current && wait.timeout != Duration()) {
+      Deadline deadline(wait);
+      Call call(*session);
+      call.send(wire::AskStats{});
+      is_current = call.wait_for<wire::Stats>(deadline, std::nullopt).map([](auto /*counts*/) {});
+    }
+    if (!is_current) return fail(is_current.error());
+  }
+  const std::shared_ptr<const PeerList> list = session->peers();
+  return all ? list->present : list->up;
+}
+
 std::vector<std::string> Client::nodes(bool all, const Wait& wait) const {
-  const std::shared_ptr<const PeerList> members = state_->session(wait)->peers();
-  return all ? members->present : members->up;
+  return members(all, wait).value_or(std::vector<std::string>());
 }
 
 Result<> Client::remove_node(std::string_view node, bool force, const Wait& wait) {

@@ -78,11 +78,15 @@ std::optional<Frees::Answer> Frees::finish(const Part& part, const Failure& fail
   --job.open;
   os::ExitDelay::note_progress();
   if (failure && !job.outcome.failure) job.outcome = {part.batch, failure};
+  // The node repeats a job's frees until the catalog is back, so it must have them all.
+  while (failure.is_of_catalog() && job.unsent.contains(batch.owner.owner))
+    send_next(part.call, job, batch.owner.owner);
   // An owner that has failed is asked no more, or each window would add a timeout.
   if (failure) job.unsent.erase(batch.owner.owner);
   send_next(part.call, job, batch.owner.owner);
   // After a refusal the owners are asked in turn, so the caller is not kept for their timeouts.
-  const bool is_due = job.open == 0 || (job.outcome.failure && job.was_refused);
+  const bool is_due =
+      job.open == 0 || failure.is_of_catalog() || (job.outcome.failure && job.was_refused);
   std::optional<Answer> answer;
   if (is_due && !std::exchange(job.is_answered, true)) answer = {part.call, job.outcome};
   if (job.open == 0) {

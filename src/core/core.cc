@@ -95,6 +95,7 @@ bool Core::on_peer_message(PeerId link, const wire::Message& message) {
     return forward_to_owner(link, message);
   if (!is_probe_link(link)) {
     if (wire::ToOwnerKinds::include(message)) return forward_to_owner(link, message);
+    if (const auto freed = message.as<wire::Freed>()) tools_.owed_frees.on_freed(freed->tag);
     if (on_owner_answer(message)) return true;
     if (wire::BookingKinds::include(message)) return on_booking_message(link, message);
   }
@@ -226,6 +227,7 @@ void Core::flush_roster() {
 }
 
 void Core::on_new_roster() {
+  tools_.owed_frees.deliver();
   if (layer_) layer_->on_new_roster();
   for (auto& [id, worker] : workers_) {
     OwnerPort* owner = transfer_.roster().shares().is_share(id) ? nullptr : worker->owner();
@@ -242,6 +244,7 @@ void Core::on_reset(PeerId link, Cause cause) {
   transfer_.on_reset(link, cause);
   if (is_probe_link(link)) return;
   ask_owners_again(link);
+  if (cause == Cause::kReset) tools_.owed_frees.deliver();
   tools_.call_bookings.on_reset(link);
   jobs_->on_reset(link, cause);
   if (layer_) layer_->on_reset(transfer_.peers().address(link), cause);

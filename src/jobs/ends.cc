@@ -107,6 +107,7 @@ void Jobs::check_after_absence() {
   for (const auto& [id, share] : cluster_.shares.all()) {
     if (!share->has_ended && cluster_.store.holds_any_of(id)) frees_.to_check().add(id);
   }
+  if (is_back) missed_frees_.await_check();
 }
 
 }  // namespace plasmid::jobs

@@ -20,6 +20,21 @@ bool MissedFrees::is_catalog_long_away() const {
   return since <= context.now - (context.settings.timeout / 2);
 }
 
+void MissedFrees::await_check() {
+  cluster_.shares.set_lacks_frees(true);
+  check_.unlink();
+  frees_.to_check().await(check_);
+}
+
+bool MissedFrees::must_ask_members() const {
+  return !rounds_.empty() && !rounds_.back().of_members && cluster_.catalog.away_since() != kNever;
+}
+
+bool MissedFrees::is_over(const Round& round) const {
+  return round.is_over ||
+         (round.of_members && round.of_members->is_answered && is_catalog_long_away());
+}
+
 void MissedFrees::tick() {
   for (Round& round : rounds_) round.is_over = round.is_over || ++round.age >= kAskAfter;
 }
@@ -38,8 +53,8 @@ void MissedFrees::end(Round& round) {
 }
 
 bool MissedFrees::has_work() const {
-  return !known_.objects.empty() ||
-         (!rounds_.empty() && (rounds_.front().is_over || !rounds_.back().is_asked));
+  return !known_.objects.empty() || must_ask_members() ||
+         (!rounds_.empty() && (is_over(rounds_.front()) || !rounds_.back().is_asked));
 }
 
 void MissedFrees::flush() {
@@ -48,8 +63,14 @@ void MissedFrees::flush() {
     for (const ObjectId& id : rounds_.back().objects) frees_.to_check().add(id.owner);
     frees_.to_check().await(rounds_.back());
   }
+  if (must_ask_members()) {
+    for (Round& round : rounds_) {
+      if (round.of_members) continue;
+      for (const ObjectId& id : round.objects) round.of_members = cluster_.shares.seek_in_round(id);
+    }
+  }
   std::list<Round> over;
-  while (!rounds_.empty() && (rounds_.front().is_over || is_catalog_long_away()))
+  while (!rounds_.empty() && is_over(rounds_.front()))
     over.splice(over.end(), rounds_, rounds_.begin());
   end(known_);
   for (Round& round : over) end(round);

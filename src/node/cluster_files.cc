@@ -27,6 +27,10 @@ constexpr std::string_view kHowToMakeOne = "head -c 32 /dev/urandom | base64 mak
 constexpr Duration kShortestRetry = std::chrono::seconds(1);
 constexpr Duration kLongestRetry = std::chrono::seconds(4);
 
+Duration first_backoff(const NodeOptions& options) {
+  return std::min(kShortestRetry, tick_length(options.timeout));
+}
+
 tl::unexpected<Error> bad_file(std::string_view option, std::string_view path,
                                std::string_view why) {
   return fail(ErrorCode::kInvalidArgument, fmt::format("in {} {}: {}", option, path, why));
@@ -255,7 +259,7 @@ Reloader::Reloader(const NodeOptions& options, std::vector<status::Member> seeds
       seeds_(std::move(seeds)),
       host_(host),
       has_host_names_(std::ranges::any_of(seeds_, is_host_name)),
-      backoff_(kShortestRetry),
+      backoff_(first_backoff(options)),
       hangups_(poller, std::move(hangups), *this),
       secrets_thread_(poller),
       seeds_thread_(poller) {}
@@ -271,12 +275,14 @@ void Reloader::on_time(Time now) {
   if (now < look_up_at_) return;
   look_up_at_ = kNever;
   is_looking_up_ = seeds_thread_.submit([this] { look_up_again(); }).has_value();
-  backoff_ = std::min(2 * backoff_, kLongestRetry);
+  // A catalog that has moved must be found before calls give up on it.
+  if (now - away_since_ >= options_.timeout) backoff_ = std::min(2 * backoff_, kLongestRetry);
 }
 
 void Reloader::set_catalog_away(bool is_away) {
+  away_since_ = is_away ? std::min(away_since_, os::now()) : kNever;
   if (!is_away) {
-    backoff_ = kShortestRetry;
+    backoff_ = first_backoff(options_);
     look_up_at_ = kNever;
   } else if (has_host_names_ && !is_looking_up_ && look_up_at_ == kNever) {
     look_up_at_ = os::now() + backoff_;

@@ -68,6 +68,7 @@ class Reloader final : private os::Poller::Handler {
   Host& host_;
   Time reload_at_ = kNever;  // Of a reload that could not get its thread.
   Time look_up_at_ = kNever;
+  Time away_since_ = kNever;
   const bool has_host_names_;
   bool is_looking_up_ = false;
   Duration backoff_;

@@ -15,6 +15,7 @@
 #include "requests/get/checks.h"
 #include "requests/get/gather_replies.h"
 #include "requests/get/views.h"
+#include "requests/owed_frees.h"
 #include "requests/owners/guards.h"
 #include "requests/owners/owner_port.h"
 #include "requests/owners/owner_request.h"
@@ -89,6 +90,7 @@ struct WorkerTools {
   QuestionLines lines{context, heap, std::bind_front(&WorkerLinks::unread_by, &links)};
   Checks checks{context, store};
   HotHomes hot_homes{};
+  OwedFrees owed_frees{transfer};
   WaitMeters meters{context, transfer.roster().shares()};
   jobs::Jobs* jobs = nullptr;
   OpenPuts::Founder* founder = nullptr;

@@ -134,7 +134,8 @@ bool Shares::was_away(const Address& node) const {
 
 bool Shares::is_current(const Copy& copy) const {
   const Time lapsed_at = roster_.membership().lapsed_at();
-  return copy.live_at() > lapsed_at || std::max(lapsed_at, doubted_at_) < settled_before();
+  return copy.live_at() > lapsed_at ||
+         (!lacks_frees_ && std::max(lapsed_at, doubted_at_) < settled_before());
 }
 
 bool Shares::may_show(const ObjectId& id, const Copy& copy) const {

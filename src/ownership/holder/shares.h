@@ -108,6 +108,8 @@ class Shares {
   bool is_current(const Copy& copy) const;
   // A node that is cut off has nobody to ask, so it serves its own workers. `copy` may be a range.
   bool may_show(const ObjectId& id, const Copy& copy) const;
+  // Until the catalog has told this node of the frees that it missed, no older copy is current.
+  void set_lacks_frees(bool lacks) { lacks_frees_ = lacks; }
   bool is_out_of_touch() const { return roster_.membership().lapsed_at() == context_.now; }
   // Marks what a sound piece proves of its object's life, whoever owns that.
   void note_piece(OwnerId owner, Copy& copy, PeerId from, Time vouched);
@@ -205,6 +207,7 @@ class Shares {
   Map<std::pair<PeerId, OwnerId>, std::uint64_t> described_;  // With the opening's revision.
   Time doubted_at_ = Time::min();  // When a piece last came that proved nothing.
   Time describe_again_at_ = Time::min();
+  bool lacks_frees_ = false;
   bool are_records_handed_on_ = true;
 };
 

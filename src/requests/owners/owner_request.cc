@@ -72,6 +72,7 @@ void FreeRequest::on_answer(const wire::Freed& /*freed*/) {
 
 // An owner that has ended took its objects with it, which is all that was asked.
 void FreeRequest::on_party_failed(const Failure& failure) {
+  if (failure.cause == Cause::kEnded) worker_.tools().owed_frees.add(number_, route_, objects_);
   finish(failure.cause == Cause::kEnded ? Failure{} : failure);
 }
 

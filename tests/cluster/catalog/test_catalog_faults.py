@@ -252,3 +252,22 @@ def test_its_requests_do_not_grow_with_objects(scratch, cleanup):
         return catalog.metric("requests_total") - before - 2.5 * (time.monotonic() - began)
 
     assert requests_for(10_000) < requests_for(10) + 20
+
+
+@pytest.mark.xfail(reason="journal/bugs/catalog-old-copy-lists-too-little.md")
+def test_an_old_copy_that_nobody_can_expose_gives_no_short_list(start_cluster, scratch):
+    cluster = start_cluster(1, timeout=2)
+    catalog, store = cluster.catalog, cluster.connect(0)
+    job = store.job("cohort", detached=True)
+    catalog.kill()
+    shutil.copytree(catalog.directory, scratch / "backup")
+    catalog.restart()
+    store.put(b"GATTACA", job=job, key="late")
+    cluster.nodes[0].kill()
+    catalog.kill()
+    shutil.rmtree(catalog.directory)
+    shutil.copytree(scratch / "backup", catalog.directory)
+    catalog.restart()
+    cluster.nodes[0].restart()
+    with contextlib.suppress(plasmid.NodeUnreachable):
+        assert "late" in store.keys(job)

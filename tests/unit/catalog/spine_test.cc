@@ -247,6 +247,14 @@ TEST_F(Spine, ALeaderThatLostOnlyAnUnconfirmedCommitLeadsAgain) {
   EXPECT_TRUE(first_.uplink.is_connected());
 }
 
+TEST_F(Spine, ADialOfAnAddressThatTheCatalogHasLostIsGivenUpAtOnce) {
+  LoneNode& newcomer = add_node({{node(50)}});
+  pass(1);
+  newcomer.uplink.set_addresses(std::array{TestCatalog::address()});
+  pass(2);
+  EXPECT_TRUE(newcomer.uplink.is_connected());
+}
+
 TEST_F(Spine, ADirectoryThatWasMadeAnewIsRefused) {
   Rows other;
   Machine::first_batch(77).apply_to(other);

@@ -143,6 +143,18 @@ TEST_F(MembersInCatalog, ARepeatedRemovalSparesTheLifeThatHasRejoined) {
   EXPECT_EQ(fate(1), LifeFate::kMember);
 }
 
+TEST_F(MembersInCatalog, ARemovalFindsTheEarlierLifeOfANameAtAnotherAddress) {
+  join(connect(1));
+  Player& successor = connect(2, 2);
+  join(successor);
+  pass(kTicksPerTimeout);
+  ASSERT_EQ(fate(1), LifeFate::kDisplaced);
+  ask(successor, encoded(wire::RemoveLives{members().version(), node(2), 0, 1}));
+  pass(kTicksPerTimeout);
+  EXPECT_EQ(fate(1), LifeFate::kRemoved);
+  EXPECT_EQ(fate(2), LifeFate::kMember);
+}
+
 TEST_F(MembersInCatalog, ARemovedLifeThatReturnsTakesNoNameBack) {
   Player& player = connect(1);
   join(player);
