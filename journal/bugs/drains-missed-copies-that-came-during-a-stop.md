@@ -14,8 +14,8 @@ But pushes need no worker, a worker can connect later, and a node can stay for h
 
 **Wrong guess.** The intervals alone seemed enough. The test lost its object at once: the copy came in the last interval.
 
-**The last round.** That still left out a copy that arrived during the last round of confirmations, or in the last 2 s before `--drain-time`. The node now refuses gets and pushes in [its last step](../last-step-of-a-stop.md), and looks for a further second. Only a transfer that began earlier and takes longer than that can end unseen. Its object is lost only if the primary dies in that second too.
+**What remains** is [an open bug](drains-copy-of-the-last-round-is-not-checked.md).
 
-**Test.** `Departures.TakeNoNewCopyOnceTheyHaveTakenTheirLastLook`, `test_an_object_is_handed_on`, `test_so_is_one_that_comes_after_the_usual_time` and `test_a_drain_by_hand_covers_a_dataset_that_was_read_meanwhile`.
+**Test.** `test_an_object_is_handed_on`, `test_so_is_one_that_comes_after_the_usual_time` and `test_a_drain_by_hand_covers_a_dataset_that_was_read_meanwhile`.
 
 **Cost.** A steady stream of pushes keeps a node with no workers for 25 s.

@@ -12,4 +12,4 @@ Status: fixed.
 
 **Test.** `test_a_worker_that_keeps_writing_leaves_no_doubt`, `test_nodes_that_leave_while_the_catalog_is_away_leave_no_doubt` and `CatalogShares.AFarewellClosesTheLeaversSharesAndAnswersForItAsAWitness`.
 
-**Cost.** A task has 23 s after the signal to save its result, where it had 25. A stop or a drain without the catalog takes up to `0.8 T` longer. Three new kinds of message.
+**Cost.** A task has 24.5 s after the signal to save its result, where it had 25. A stop or a drain without the catalog takes up to `0.8 T` longer. Three new kinds of message.

@@ -55,6 +55,12 @@ void Enrolment::learn(const wire::In<wire::Life>& life) {
   membership_.learn(life);
   if (life.incarnation == context_.settings.incarnation && life.fate == wire::LifeFate::kRetired)
     must_join_ = true;
+  const membership::Member* latest = roster_.view().find(life.address);
+  if (latest != nullptr && latest->record.term == life.term) {
+    const bool is_refuser = life.fate == wire::LifeFate::kRetired && life.was_refusing != 0;
+    is_refuser ? void(retired_refusers_.insert(life.address))
+               : void(retired_refusers_.erase(life.address));
+  }
   const auto known = members_.find(life.address);
   if (life.fate == wire::LifeFate::kMember) {
     members_[life.address] = {life, {life.items.begin(), life.items.end()}};
@@ -114,7 +120,8 @@ void Enrolment::report_absences() {
     if (member == members_.end()) continue;
     const Time due = roster_.view().find(address)->absent_since + retire_after_ - timeout;
     if (due <= now)
-      report(member->second, wire::Retire{member->second.incarnation, member->second.lapses});
+      report(member->second, wire::Retire{member->second.incarnation, member->second.lapses,
+                                          is_refused_by && is_refused_by(address) ? 1U : 0U});
     check_at_ = std::min(check_at_, std::max(due, now + timeout));
   }
 }

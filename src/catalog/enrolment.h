@@ -2,7 +2,9 @@
 // recorded, and tells the catalog of members that have left or have long been down.
 #pragma once
 
+#include <functional>
 #include <map>
+#include <set>
 #include <string>
 
 #include "catalog/client.h"
@@ -40,6 +42,10 @@ class Enrolment final : private Follower {
   // Of the catalog's record, as far as this node has it.
   std::uint32_t version() const { return version_; }
 
+  // The retired lives' addresses that were retired for refusing a setting, and not for silence.
+  const std::set<Address>& retired_refusers() const { return retired_refusers_; }
+  std::function<bool(const Address& member)> is_refused_by;
+
   // Tells the catalog and the neighbours. REQUIRES: as for Membership::leave().
   void leave(bool has_drained);
 
@@ -61,6 +67,7 @@ class Enrolment final : private Follower {
   Roster& roster_;
   membership::Membership& membership_ = roster_.membership();
   std::map<Address, Member> members_;
+  std::set<Address> retired_refusers_;
   std::uint32_t version_ = 0;
   std::uint64_t joined_as_ = 0;  // The view's incarnation in the last Join.
   bool must_join_ = false;

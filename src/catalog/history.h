@@ -40,6 +40,14 @@ struct History {
     return seen.revision <= last;
   }
 
+  std::vector<wire::CatalogPosition> ends_of_epochs() const {
+    std::uint64_t last = revision;
+    std::vector<wire::CatalogPosition> ends;
+    for (const Epoch& epoch : std::views::reverse(epochs))
+      ends.push_back({epoch.id, std::exchange(last, epoch.first_revision - 1)});
+    return ends;
+  }
+
   // The upper half of an epoch's id says from which position it went on.
   static std::uint64_t epoch_after(const wire::CatalogPosition& parent, std::uint64_t random) {
     return (checksum_of(bytes_of(parent)) << 32U) | (random & UINT32_MAX) | 1U;

@@ -266,6 +266,8 @@ void Machine::on_hello(Session& session, const wire::CatalogHello& hello) {
   by_incarnation_.emplace(hello.incarnation, session.caller.session);
   wire::append(outbox(session.caller.session),
                wire::CatalogWelcome{history_.cluster, options_.timeout.count()});
+  if (hello.protocols.newest >= wire::kChecksSince && history_.epochs.size() > 1)
+    notify(session.caller.session, wire::CatalogEpochs{}, history_.ends_of_epochs());
 }
 
 // Nodes that have seen less would accept an old copy, and take all that it lacks for ended or
@@ -290,6 +292,7 @@ Cause Machine::objection_to(const wire::CatalogHello& hello) {
   std::erase_if(lacking, [this](const auto& position) { return history_.has(position); });
   if (!lacking.empty()) {
     disputer_ = hello.node;
+    if (hello.surpassed == taken_) lacking.push_back({taken_.epoch, taken_.revision + 1});
     const std::chrono::milliseconds timeout(hello.timeout_ms);
     dispute(lacking, now_ + std::max<Duration>(options_.timeout, timeout));
   }

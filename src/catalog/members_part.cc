@@ -37,6 +37,7 @@ bool MembersPart::load(Table table, FieldReader& key, FieldReader& value) {
   life.timeout = Duration(value.take<std::int64_t>());
   life.name = value.take_list<std::string>();
   life.protocol = value.take<std::uint16_t>();
+  life.was_refusing = value.take<std::uint64_t>();
   if (table != Table::kMembers || life.fate > LifeFate::kRemoved || life.term == 0 ||
       life.changed_at < life.term || changes_.contains(life.changed_at)) {
     return false;
@@ -72,7 +73,7 @@ void MembersPart::set_fate(Life& life, LifeFate fate) {
   row.add(life.term).add(life.changed_at).add(life.lapses).add(life.rejoins).add(life.address);
   row.add(life.rack).add(life.fate).add(life.has_drained).add(std::int64_t{life.timeout.count()});
   host_.put(Table::kMembers, Fields().add(life.incarnation),
-            row.add_list(life.name).add(life.protocol));
+            row.add_list(life.name).add(life.protocol).add(life.was_refusing));
   has_news_ = true;
   for (const auto& listener : listeners_) listener(life);
 }
@@ -228,7 +229,10 @@ bool MembersPart::on_retire(const Call& call, const wire::Retire& retire, const 
       inquire(call, {life->incarnation}, life->timeout);
       return true;
     }
-    if (!over->has_answer) set_fate(*life, LifeFate::kRetired);
+    if (!over->has_answer) {
+      life->was_refusing = retire.is_refusing;
+      set_fate(*life, LifeFate::kRetired);
+    }
   }
   host_.reply(call, wire::MembersDone{});
   return true;

@@ -83,9 +83,10 @@ void Uplink::advance(const wire::CatalogPosition& to) {
 }
 
 bool Uplink::has_followed(const wire::CatalogPosition& position) const {
-  return std::ranges::any_of(followed_, [&](const wire::CatalogPosition& own) {
+  const auto covers = [&](const wire::CatalogPosition& own) {
     return own.epoch == position.epoch && own.revision >= position.revision;
-  });
+  };
+  return std::ranges::any_of(followed_, covers) || std::ranges::any_of(epochs_, covers);
 }
 
 Time Uplink::away_since() const {
@@ -208,6 +209,7 @@ void Uplink::connect() {
   const auto seen = std::ranges::max(position(), witnessed_, {}, &wire::CatalogPosition::revision);
   wire::CatalogHello hello{cluster_, seen, settings.incarnation, settings.self};
   hello.followed = followed_;
+  hello.surpassed = surpassed_;
   hello.timeout_ms = static_cast<std::uint32_t>(settings.timeout / std::chrono::milliseconds(1));
   wire::append(outbox(), hello);
 }
@@ -291,6 +293,8 @@ void Uplink::on_welcome(const wire::In<wire::CatalogWelcome>& welcome) {
     if (address_ == blamed_) refusal_ = Cause::kNone;
     lose(Cause::kNone);
   } else if (welcome.refusal != Cause::kNone) {
+    const bool is_ahead = has_followed(offered_) && offered_.revision < position().revision;
+    if (welcome.refusal == Cause::kCatalogOld && is_ahead) surpassed_ = offered_;
     lose(welcome.refusal);
   }
   if (stage_ != Stage::kAwaitsWelcome) return;
@@ -320,6 +324,10 @@ void Uplink::on_data(const wire::In<wire::CatalogData>& data) {
   for (Bytes rest = whole; data.tag == 0;) {
     const auto notice = wire::take_message(rest);
     if (!notice) return;
+    if (const auto epochs = notice->as<wire::CatalogEpochs>()) {
+      epochs_.assign(epochs->items.begin(), epochs->items.end());
+      continue;
+    }
     for (Follower* follower : followers_) follower->on_catalog_notice(*notice);
   }
   const auto found = requests_.find(data.tag);

@@ -92,6 +92,8 @@ class Uplink final : public Client {
   std::uint16_t protocol_ = wire::kOldestProtocolVersion;
   std::uint64_t cluster_ = 0;
   decltype(wire::CatalogHello::followed) followed_{};
+  std::vector<wire::CatalogPosition> epochs_;  // Their ends, as of the last connection.
+  wire::CatalogPosition surpassed_;
   wire::CatalogPosition witnessed_;  // The latest.
   std::uint64_t pings_at_witness_ = 0;
   wire::CatalogPosition offered_;  // By a catalog that has yet to welcome this node.

@@ -100,8 +100,7 @@ struct Context {
   Random random;
   ErrorCounts errors;
   mutable bool has_refused_for_room = false;  // A primary did not fit. The Core clears this.
-  bool closing = false;   // It is about to exit, and takes no new copies at all.
-  bool draining = false;  // The node takes no new primaries.
+  bool draining = false;                      // The node takes no new primaries.
 };
 
 }  // namespace plasmid

@@ -124,8 +124,7 @@ class Core {
   std::function<void(const Address& node, Cause cause)> on_dial_failed;  // Is told too, if set.
   void on_dial(PeerId link) { transfer_.detector().on_dial(link); }
 
-  // For the last step of a Departure. See Context::closing, and jobs::Will.
-  void set_closing(bool is_closing) { context_.closing = is_closing; }
+  // For the last step of a Departure. See jobs::Will::settle().
   bool settle_records(bool is_due);
 
   // Replaces Settings::roster. REQUIRES: Settings::has_fixed_roster

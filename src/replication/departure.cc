@@ -20,7 +20,7 @@ constexpr std::size_t kLookedForAtOnce = 16;
 constexpr int kSearchesForAnExit = 3;
 // A worker that holds nothing, and has made no call for so long, is not about to save a result.
 constexpr Duration kIdleAfter = std::chrono::seconds(3);
-constexpr Duration kLongestLastStep = std::chrono::seconds(2);
+constexpr Duration kLongestLastStep = std::chrono::milliseconds(500);
 
 }  // namespace
 
@@ -28,12 +28,11 @@ Departure::Departure(Core& core, Duration within, bool is_firm, Reason reason)
     : core_(core),
       began_(core.context().now),
       ends_at_(began_ + within),
-      for_last_step_(std::min(kLongestLastStep, within / 4)),
+      for_last_step_(std::min(kLongestLastStep, within / 8)),
       is_firm_(is_firm && reason != Reason::kDisplaced),
       reason_(reason),
       poll_at_(std::min(began_ + wire::Drain::kBetweenPolls, ends_at_)) {
   core.transfer().drain().start_for_good();
-  core.set_closing(false);
   if (reason == Reason::kSignal) core.membership().say_it_stops();
   for (const auto& [id, worker] : core.workers()) {
     if (!core.is_built_in(id) && worker->owner() != nullptr) workers_at_signal_.push_back(id);
@@ -49,7 +48,7 @@ void Departure::flush() {
   add_new_copies(looked_at_);
   left_ = drain.take_step(wire::Drain::kPoll).objects;
   const bool is_safe = left_ == 0 || drain.has_saved_last_copies();
-  follow_last_step(is_safe);
+  if (now >= ends_at_ - for_last_step_ && (is_safe || is_firm_)) take_last_step();
 
   const bool have_all_answered = count_owners_here();
   const Company others = company();
@@ -77,47 +76,29 @@ void Departure::flush() {
       !drain.last_copies().is_estimate && (others == Company::kNone || is_over);
   if (!is_safe && !has_nowhere_to_go && !(is_firm_ && now >= ends_at_)) return;
   if (!have_all_answered && now < std::min(ends_at_, began_ + kWaitForNewMembers)) return;
-  const bool is_recorded = take_last_step() || others == Company::kStopping;
-  if (add_new_copies(looked_before_leaving_at_) || !is_recorded) return;
+  if (!take_last_step() && others != Company::kStopping) return;
+  if (add_new_copies(looked_before_leaving_at_)) return;
   may_lose_objects_ = !is_safe || drain.last_copies().count > 0 || owners_here_ > 0;
   const Outcome failure = is_hopeless ? Outcome::kTooFewNodes : Outcome::kOutOfTime;
   outcome_ = left_ == 0 ? Outcome::kDrained : failure;
-}
-
-// A node that turns out to stay serves its readers again.
-void Departure::follow_last_step(bool is_safe) {
-  const Time now = core_.context().now;
-  if (now >= ends_at_ - for_last_step_ && (is_safe || is_firm_)) {
-    take_last_step();
-  } else if (!is_safe && !is_firm_ && last_step_at_ < now - pause_between_looks()) {
-    last_step_at_ = kNever;
-    core_.set_closing(false);
-  }
 }
 
 // True once the catalog or other members have this node's records, or there is no time left.
 bool Departure::take_last_step() {
   const Time now = core_.context().now;
   last_step_at_ = std::min(last_step_at_, now);
-  core_.set_closing(true);
   const bool is_on_time = is_firm_ || last_step_at_ < ends_at_ - (for_last_step_ / 2);
   const Time limit = is_on_time ? ends_at_ : last_step_at_ + for_last_step_;
   return core_.settle_records(now >= limit - (for_last_step_ / 2)) || now >= limit;
 }
 
-Duration Departure::pause_between_looks() const {
-  return std::clamp<Duration>((core_.context().now - began_) / 8, for_last_step_, kUsualTime);
-}
-
 // A copy that was read or pushed since the signal may become the last too. But readers that never
-// stop must not keep the node, nor have it admit a loss. So in the end it looks only now and then,
-// apart from the first half of its last step, in which the copies that were on their way arrive.
+// stop must not keep the node, nor have it admit a loss, so in the end it looks only now and then.
 bool Departure::add_new_copies(Time& last_look) {
   const Time now = core_.context().now;
-  const bool is_closing = last_step_at_ <= now && now - last_step_at_ < for_last_step_ / 2;
-  const bool is_late = now >= ends_at_ - (is_firm_ ? for_last_step_ / 2 : for_last_step_);
-  if (is_late && (is_firm_ || (!is_closing && last_look > now - pause_between_looks())))
-    return false;
+  const bool is_late = now >= ends_at_ - std::min(kWaitForNewMembers, (ends_at_ - began_) / 4);
+  const Duration pause = std::min<Duration>((now - began_) / 8, kUsualTime);
+  if (is_late && (is_firm_ || last_look > now - pause)) return false;
   last_look = now;
   return core_.transfer().handovers().add_new_copies();
 }

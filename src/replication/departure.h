@@ -4,8 +4,7 @@
 // It waits for busy workers, and for further copies, only for a while. It stays for as long as it
 // has last copies, unless it was given a deadline, or no node is left to take them.
 //
-// In its last step it takes no more puts or copies, so that its shares close and its last look at
-// its copies is complete.
+// In its last step it takes no more puts, so that its shares close.
 //
 // Its owner calls flush() ahead of the Core's, and stops the node once there is an outcome.
 #pragma once
@@ -38,6 +37,7 @@ class Departure {
   // `is_firm`: it leaves after `within` even if it has last copies.
   Departure(Core& core, Duration within, bool is_firm, Reason reason = Reason::kSignal);
 
+  bool is_in_last_step() const { return last_step_at_ != kNever; }
   Reason reason() const { return reason_; }
   // That worker only waits for the outcome.
   void excuse(OwnerId worker) { std::erase(workers_at_signal_, excused_.emplace_back(worker)); }
@@ -72,9 +72,7 @@ class Departure {
   bool was_lately_up(const membership::Member& member) const;
   std::vector<membership::Member> may_have_restarted() const;
   void look_among_the_gone();
-  Duration pause_between_looks() const;
   bool add_new_copies(Time& last_look);
-  void follow_last_step(bool is_safe);
   bool take_last_step();
   bool has_busy_workers() const;
   bool count_owners_here();

@@ -52,9 +52,7 @@ bool Worker::take_heap_or_refuse(const wire::Message& request, wire::Tag tag, st
   using Refusable =
       wire::Kinds<wire::Allocate, wire::Scatter, wire::Verify, wire::Get, wire::GetRange,
                   wire::ClaimRanges, wire::Stream, wire::Push, wire::Adopt>;
-  const bool is_late_put =
-      request.kind == wire::Replicate::kKind && tools_.jobs->will().is_closed();
-  if (is_late_put || (tools_.context.closing && Refusable::include(request))) {
+  if (request.kind == wire::Replicate::kKind && tools_.jobs->will().is_closed()) {
     const Error error = refusal_at_stop();
     wire::append(outbox(), wire::Rejected{tag, static_cast<std::uint32_t>(error.code)},
                  error.message);

@@ -37,6 +37,9 @@ struct CatalogHello {
   std::uint32_t unused_too = 0;
   // The node's last position in each of the epochs that it has followed, the latest first.
   std::array<CatalogPosition, 16> followed{};
+  // The position of the last catalog that has refused it as old, if the node has seen all up to
+  // that, and more.
+  CatalogPosition surpassed{};
 };
 
 // Also ends a connection, with a refusal. The catalog then ignores it, and the node hangs up.
@@ -58,6 +61,12 @@ struct CatalogData {
   using Item = std::byte;
   Tag tag;  // Zero for a notice.
   std::uint64_t has_more = 0;
+};
+
+// The first notice on a connection. Items: the last position of each epoch in the history.
+struct CatalogEpochs {
+  static constexpr std::uint32_t kKind = 804;
+  using Item = CatalogPosition;
 };
 
 struct CatalogCancel {

@@ -78,7 +78,8 @@ std::string_view explain(Cause cause) {
     case Cause::kWrongRef:
       return "its size or checksum differs from the object's";
     case Cause::kDraining:
-      return "it is being drained; use another node, or run `plasmid drain --cancel` there";
+      return "it is being drained or stopped; use another node, or undo a drain by hand with "
+             "`plasmid drain --cancel` there";
     case Cause::kTooFewNodes:
       return "too few of its cluster's members answer";
     case Cause::kCrowded:

@@ -25,6 +25,7 @@ enum class LifeFate : std::uint8_t {
 // One run of a node's process. From the catalog, in a notice or before a Verdict. Items: its name.
 struct Life {
   static constexpr std::uint32_t kKind = 410;
+  static constexpr std::size_t kFirstSize = 48;
   using Item = char;
   std::uint64_t incarnation = 0;
   std::uint32_t term = 0;        // The version at its admission. It orders the lives of one name.
@@ -34,8 +35,9 @@ struct Life {
   Address address{};
   Rack rack{};
   LifeFate fate{};
-  std::uint8_t has_drained = 0;  // It left, and all that it held was saved on others.
-  std::uint16_t protocol = 0;    // Its newest.
+  std::uint8_t has_drained = 0;    // It left, and all that it held was saved on others.
+  std::uint16_t protocol = 0;      // Its newest.
+  std::uint64_t was_refusing = 0;  // As in the Retire that has retired it.
 
   bool has_ended() const { return fate >= LifeFate::kLeft; }
   std::uint64_t in_view() const { return incarnation - rejoins; }
@@ -86,8 +88,11 @@ struct Leave {
 // From an observer that has long had the member down. The catalog probes it first.
 struct Retire {
   static constexpr std::uint32_t kKind = 416;
+  static constexpr std::size_t kFirstSize = 16;
   std::uint64_t incarnation;
   std::uint64_t lapses;  // So that a repeat does not retire it again.
+  // Not zero: it has refused the sender for a setting ever since the sender's start.
+  std::uint64_t is_refusing = 0;
 };
 
 // `plasmid remove`, for the lives at that address that have not changed since `version`. Unless it

@@ -35,6 +35,7 @@ class MakingRules(Verdict):
                 is_silent = h.seems_dead(call, thing.home)
                 cause = (
                     self.own_node_failed(call)
+                    or self.was_in_last_step(call)
                     or (is_silent and not (thing.job and self.was_a_member(thing.home, call)))
                     or (self.may_open_a_share(call) and self.blames_the_catalog(call))
                     or not self.enough_nodes(call, call.host if is_silent else thing.home)

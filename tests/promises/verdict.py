@@ -149,6 +149,14 @@ class Verdict:
     def own_node_failed(self, call) -> bool:
         return self.h.own_life(call).t[2] <= call.end or self.h.seems_dead(call, call.host)
 
+    def was_in_last_step(self, call) -> bool:
+        """A node that stops refuses puts for half a second, or while it waits for the catalog."""
+        h, life = self.h, self.h.own_life(call)
+        if life.how not in ("drained", "expired") or not h.draining(call.host, call.end, call.end):
+            return False
+        waits = touching(h.catalog_silence(call.host), call.start, life.t[3])
+        return life.t[2] - (self.T if waits else 0.5) <= call.end
+
     def heard_of(self, news) -> list:
         """The nodes that nothing kept from hearing of a call, such as a free."""
         h, start, end = self.h, news.start - self.T, news.end + self.T

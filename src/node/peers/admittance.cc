@@ -35,8 +35,12 @@ void Admittance::flush(Time now, bool was_dialed) {
   const membership::Membership& membership = core_.membership();
   const Obstacle obstacle = core_.enrolment().obstacle();
   if (std::exchange(obstacle_, obstacle) != obstacle) log_obstacle(obstacle);
-  if (!core_.on_dial_failed)
+  if (!core_.on_dial_failed) {
     core_.on_dial_failed = std::bind_front(&Admittance::on_dial_failed, this);
+    core_.enrolment().is_refused_by = [this](const Address& node) {
+      return refusers_.contains(node);
+    };
+  }
   if (!membership.has_joined()) return await_verdict(now);
   if (!has_joined_)
     ready_by_ = now + ticks_length(std::min(timeout_, kLongestWaitToJoin), kAskAfter);
@@ -129,10 +133,17 @@ void Admittance::ping(const Address& node, Time now) {
   peers.send(peers.id_of(node), wire::NodePing{now.time_since_epoch().count()});
 }
 
+// The address of a member that was retired for its silence may be another cluster's by now.
+bool Admittance::counts(const Address& node) const {
+  const membership::Member* member = core_.membership().view().find(node);
+  if (member == nullptr || member->state() == membership::State::kGone) return false;
+  return !member->is_retired() || core_.enrolment().retired_refusers().contains(node);
+}
+
 // Otherwise a rolling restart would go on, though the old nodes can hand nothing to the new ones.
 // Only a start waits: a supervisor replaces all its unready nodes at once.
 void Admittance::on_dial_failed(const Address& node, Cause cause) {
-  if (has_told_join_ || !is_mismatch(cause) || cause == Cause::kAlone) return;
+  if (has_told_join_ || !is_mismatch(cause) || cause == Cause::kAlone || !counts(node)) return;
   if (refusers_.insert_or_assign(node, 0).second) {
     log::warn("member_refuses",
               "the node is not ready while a member refuses it; give both the same settings",
@@ -147,7 +158,9 @@ void Admittance::look_for_refusals(Time now) {
   const membership::View& view = core_.membership().view();
   if (!has_joined_) {
     std::vector<const Member*> absent;
-    for (const auto& [address, member] : view.retired()) absent.push_back(&member);
+    for (const auto& [address, member] : view.retired()) {
+      if (counts(address)) absent.push_back(&member);
+    }
     for (const auto& [address, member] : view.members()) {
       if (member.state() == membership::State::kDown) absent.push_back(&member);
     }
@@ -158,11 +171,7 @@ void Admittance::look_for_refusals(Time now) {
   }
   if (now < redial_at_) return;
   std::erase_if(refusers_, [&](const auto& entry) {
-    const auto member = view.members().find(entry.first);
-    const bool has_ended = member == view.members().end()
-                               ? !view.retired().contains(entry.first)
-                               : member->second.state() == membership::State::kGone;
-    return has_ended || entry.second * kCallEvery >= kTicksPerTimeout;
+    return !counts(entry.first) || entry.second * kCallEvery >= kTicksPerTimeout;
   });
   for (auto& [node, dials] : refusers_) {
     ++dials;

@@ -36,6 +36,7 @@ class Admittance {
   void watch_name(Time now, bool was_dialed);
   void give_way(Time now);
   void look_for_refusals(Time now);
+  bool counts(const Address& node) const;
   void on_dial_failed(const Address& node, Cause cause);
   void ping(const Address& node, Time now);
 

@@ -101,8 +101,6 @@ bool Arrivals::on_offer(PeerId peer, const wire::Offer& offer) {
   if (Layout(offer.ref.size).footprint() > store_.capacity()) {
     arrival.outcome = failure_here(ErrorCode::kStoreFull, Cause::kNeverFits);
   }
-  if (context_.closing && !arrival.is_primary())
-    arrival.outcome = failure_here(ErrorCode::kNodeUnreachable, Cause::kDraining);
   take_booked_room(arrival);
   // It will be refused, but may be the last copy, which the owner has yet to save elsewhere.
   if (context_.draining && offer.keep == wire::Keep::kPromoted) {

@@ -3,6 +3,7 @@
 import contextlib
 import signal
 import threading
+import time
 
 import pytest
 
@@ -57,3 +58,20 @@ def test_nodes_that_leave_while_the_catalog_is_away_leave_no_doubt(start_cluster
         cluster.catalog.restart()
     wait_until(lambda: driven not in when_whole(driver.jobs), "the other job has ended")
     assert set(when_whole(driver.refs, job)) == set(saved)
+
+
+@pytest.mark.xfail(reason="journal/bugs/drains-copy-of-the-last-round-is-not-checked.md")
+def test_a_copy_that_comes_just_before_the_deadline_is_not_left_in_silence(start_cluster):
+    cluster = start_cluster(3, drain_time=8)
+    driver, holder, reader = map(cluster.connect, range(3))
+    job = driver.job("cohort", copies=1)
+    first, late = driver.put(b"GAT", job=job), holder.put(b"TACA", job=job)
+    with reader.get(first):
+        cluster.nodes[2].process.send_signal(signal.SIGTERM)
+        time.sleep(6.5)
+        reader.get(late).release()
+        cluster.nodes[1].freeze()
+        status = cluster.nodes[2].process.wait(PATIENCE_SECONDS)
+    cluster.nodes[1].kill()
+    cluster.nodes[2].restart()
+    assert status == 3 or driver.get(late) == b"TACA"

@@ -6,6 +6,7 @@ import pytest
 
 import plasmid
 from catalogs import Catalog
+from plasmid import launch
 from support import wait_until
 
 
@@ -33,3 +34,23 @@ def test_a_node_is_not_ready_while_a_member_refuses_it(scratch, is_retired):
         assert not has_logged(new, "joined")
         old.kill()
         wait_until(lambda: has_logged(new, "joined"), "mere silence blocks nothing")
+
+
+def test_a_stranger_at_a_retired_members_address_blocks_nobody(scratch):
+    with contextlib.ExitStack() as cleanup:
+        (scratch / "other").mkdir()
+        ours, theirs = (Catalog(at, cleanup, "--timeout=2s") for at in (scratch, scratch / "other"))
+        ours.command.append("--retire-after=3s")
+        theirs.secret.write_text("another secret, and as long as the first")
+        staying, vanished = ours.init().start().start_nodes(2)
+        wait_until(lambda: has_logged(staying, "joined") and has_logged(vanished, "joined"), "both")
+        vanished.kill()
+        with plasmid.connect(staying.socket) as store:
+            wait_until(lambda: store.nodes(all=True) == [staying.name], "the other is retired")
+        options = [*theirs.shared, f"--join={theirs.init().start().address}", "--store=8MiB"]
+        stranger = launch.Node(theirs.scratch, 0, vanished.name, options)
+        stranger.start()
+        cleanup.callback(stranger.kill)
+        stranger.wait_until_ready()
+        (new,) = ours.start_nodes(1)
+        wait_until(lambda: has_logged(new, "joined"), "a new node is ready")

@@ -18,7 +18,7 @@ class Primaries {
   void take(NodeId node, const Store& store, bool is_draining);
   // At once, since a put may follow within the same step.
   void on_drain_started(NodeId node);
-  // A node that stops refuses calls in its last step (8d).
+  // A node that stops refuses puts in its last step (8d).
   void set_last_step(NodeId node, bool is_in) {
     is_in ? void(in_last_step_.insert(node)) : void(in_last_step_.erase(node));
   }

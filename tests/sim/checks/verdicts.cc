@@ -69,7 +69,9 @@ void Verdicts::judge_rejection(const Call& call, ErrorCode code) {
   if (code == ErrorCode::kJobEnded && !call.items.empty() && call.items[0].object.is_free_asked)
     return;
   if (code == ErrorCode::kStoreFull && outages_.was_short_of_heap(call.node, call.start)) return;
-  if (code == ErrorCode::kNodeUnreachable && jobs_.is_in_last_step(call.node)) return;
+  if (code == ErrorCode::kNodeUnreachable && call.kind == Call::Kind::kSeal &&
+      jobs_.is_in_last_step(call.node))
+    return;
   const bool may_never_fit = call.footprint > run_.scenario.store_bytes;
   const bool may_fit = least_footprint(call) <= run_.scenario.store_bytes;
   const Duration waited = run_.now() - call.start;

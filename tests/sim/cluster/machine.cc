@@ -162,7 +162,7 @@ void Machine::do_whole_round() {
   if (!peers_first) shell_.read_sockets();
   do {
     if (departure_) departure_->flush();
-    world_.primaries.set_last_step(id_, core_.context().closing);
+    world_.primaries.set_last_step(id_, departure_ && departure_->is_in_last_step());
     core_.flush();
     if (core_.membership().has_joined()) note_joined();
     shell_.dial_and_write();

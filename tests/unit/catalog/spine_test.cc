@@ -201,6 +201,20 @@ TEST_F(Spine, ACopyFromManyStartsAgoIsOldForGood) {
   EXPECT_TRUE(catalog_.machine().history().is_outdated);
 }
 
+TEST_F(Spine, ACopyFromBeforeEveryNodesStartIsOldForGood) {
+  commit();
+  const Rows backup = catalog_.disk;
+  first_.uplink.set_addresses({});
+  for (int i = 0; i < 30; ++i) {
+    restart();
+    commit();
+  }
+  add_node();
+  restart(backup);
+  pass(4);
+  EXPECT_TRUE(catalog_.machine().history().is_outdated);
+}
+
 TEST_F(Spine, ANodeThatHasFollowedAnOldCopyFurtherDoesNotRuinTheLatest) {
   const Rows backup = catalog_.disk;
   commit();

@@ -127,17 +127,6 @@ TEST(Departures, ThatNobodyAskedForLeaveNoLastCopy) {
   EXPECT_FALSE(displaced.leaves_within(kLongAfterUsualTime));
 }
 
-TEST(Departures, TakeNoNewCopyOnceTheyHaveTakenTheirLastLook) {
-  Cluster cluster(2);
-  cluster[1].fill();
-  ASSERT_EQ(cluster.put(0, key_of(1), 256 * kKiB), kSuccess);
-  Leaver leaver(cluster, 0, true);
-  ASSERT_FALSE(leaver.leaves_within(Departure::kUsualTime - (kTimeout / 4)));
-  cluster[0].say(wire::Get{900}, std::vector{ref_of(77, 8)});
-  cluster.settle();
-  EXPECT_EQ(cluster[0].outcome(900), ErrorCode::kNodeUnreachable);
-}
-
 TEST(Departures, StayForASilentMemberThoughAllOthersStop) {
   Cluster cluster(3);
   cluster.pass(kTimeout);
