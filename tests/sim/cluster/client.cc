@@ -97,7 +97,7 @@ void Client::allocate(const std::vector<Ref>& refs, std::uint64_t copies, const 
     if (const Failure& failure = offsets.front().failure) {
       std::vector<Ref> rest = refs;
       std::erase_if(rest, [&](const Ref& ref) { return ref.home == failure.node; });
-      if (!rest.empty()) allocate(rest, copies, on_saved);
+      if (!rest.empty() && rest.size() < refs.size()) allocate(rest, copies, on_saved);
     } else {
       const std::vector<Object*> sealed = write(refs, offsets);
       replies_[tag] = expect_saved(sealed, copies, on_saved);
