@@ -267,7 +267,7 @@ void Machine::on_hello(Session& session, const wire::CatalogHello& hello) {
   wire::append(outbox(session.caller.session),
                wire::CatalogWelcome{history_.cluster, options_.timeout.count()});
   if (hello.protocols.newest >= wire::kChecksSince && history_.epochs.size() > 1)
-    notify(session.caller.session, wire::CatalogEpochs{}, history_.ends_of_epochs());
+    wire::append(outbox(session.caller.session), wire::CatalogEpochs{}, history_.ends_of_epochs());
 }
 
 // Nodes that have seen less would accept an old copy, and take all that it lacks for ended or

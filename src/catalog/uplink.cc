@@ -260,10 +260,14 @@ bool Uplink::on_own_message(const wire::Message& message) {
   const wire::Cases cases{
       [&](const wire::CatalogPing& ping) { on_ping(ping); },
       [&](const wire::In<wire::CatalogWelcome>& welcome) { on_welcome(welcome); },
+      [&](const wire::In<wire::CatalogEpochs>& ends) {
+        if (is_connected()) epochs_.assign(ends.items.begin(), ends.items.end());
+      },
       [&](const wire::In<wire::CatalogData>& data) {
         if (is_connected()) on_data(data);
       }};
-  using FromCatalog = wire::Kinds<wire::CatalogPing, wire::CatalogWelcome, wire::CatalogData>;
+  using FromCatalog =
+      wire::Kinds<wire::CatalogPing, wire::CatalogWelcome, wire::CatalogEpochs, wire::CatalogData>;
   return FromCatalog::dispatch(message, cases);
 }
 
@@ -324,10 +328,6 @@ void Uplink::on_data(const wire::In<wire::CatalogData>& data) {
   for (Bytes rest = whole; data.tag == 0;) {
     const auto notice = wire::take_message(rest);
     if (!notice) return;
-    if (const auto epochs = notice->as<wire::CatalogEpochs>()) {
-      epochs_.assign(epochs->items.begin(), epochs->items.end());
-      continue;
-    }
     for (Follower* follower : followers_) follower->on_catalog_notice(*notice);
   }
   const auto found = requests_.find(data.tag);

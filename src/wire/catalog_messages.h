@@ -63,7 +63,7 @@ struct CatalogData {
   std::uint64_t has_more = 0;
 };
 
-// The first notice on a connection. Items: the last position of each epoch in the history.
+// Follows a welcome. Items: the last position of each epoch in the history.
 struct CatalogEpochs {
   static constexpr std::uint32_t kKind = 804;
   using Item = CatalogPosition;
