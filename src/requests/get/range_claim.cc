@@ -15,10 +15,9 @@ std::uint64_t size_wanted(const wire::ClaimedRanges& item) {
 
 }  // namespace
 
-// Its Verify may have been refused, for want of heap or because the node is closing.
+// Its Verify may have been refused for want of heap.
 bool Worker::on_claim(const wire::In<wire::ClaimRanges>& claim) {
-  if (find_request<Verify>(claim.verify) != nullptr || tools_.context.closing)
-    return start<RangeClaim>(claim.tag, claim);
+  if (find_request<Verify>(claim.verify) != nullptr) return start<RangeClaim>(claim.tag, claim);
   const Error error = no_heap(tools_);
   wire::append(outbox(), wire::Rejected{claim.tag, static_cast<std::uint32_t>(error.code), 1},
                error.message);
