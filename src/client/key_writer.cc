@@ -157,6 +157,7 @@ Result<std::vector<Keyed>> KeyWriter::write_as(How how) {
   }
   free(losers);
   std::vector<Keyed> named;
+  named.reserve(results_.size());
   for (const Result<Keyed>& each : results_)
     named.push_back({writes_[named.size()].key, each->ref, each->tag});
   return named;

@@ -133,6 +133,7 @@ std::vector<Result<Ref>> Client::put_files(std::span<const std::string> paths,
   if (!made) return {paths.size(), Result<Ref>(fail(made.error()))};
   if (keys.empty()) return {made->begin(), made->end()};
   std::vector<KeyWrite> writes;
+  writes.reserve(made->size());
   for (std::size_t i = 0; i < made->size(); ++i) writes.push_back({keys[i], (*made)[i]});
   return write_keys_together(session, options.job->id, writes, roots, deadline);
 }

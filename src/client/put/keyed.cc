@@ -202,6 +202,7 @@ std::vector<Temporary> put_temporaries(const std::shared_ptr<Session>& session,
   std::vector<Pinned> views = getter.take(getter.wait(deadline));
   abandon_saved(*session, made);
   std::vector<Temporary> temporaries;
+  temporaries.reserve(made.size());
   for (auto view = views.begin(); const Result<Ref>& each : made) {
     temporaries.push_back(each ? Temporary{each->checksum, std::move(*view++)}
                                : Temporary{0, fail(each.error())});
