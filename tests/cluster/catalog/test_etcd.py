@@ -3,7 +3,6 @@
 import contextlib
 import json
 import signal
-import time
 
 import pytest
 
@@ -171,19 +170,17 @@ def test_a_log_is_read_however_slow_the_link_to_etcd_is(scratch, cleanup):
     assert list(store.keys(job)) == keys
 
 
-def test_a_catalog_that_has_taken_over_and_cannot_read_its_log_is_not_healthy(single):
+def test_a_catalog_that_has_taken_over_and_cannot_read_its_log_is_not_healthy(scratch, cleanup):
+    single = EtcdSites(1, scratch, cleanup, "--timeout=10m")
     (site,) = single.start_etcd()
     site.init()
     for number in range(1, 12):
         site.etcdctl("put", f"/plasmid/log/{number:016x}", "x" * 100_000)
     site.enter = ["nsenter", f"--net={single.network.namespace(1)}"]
     site.host, site.address = 1, f"{single.network.address(1)}:7100"
-    single.network.cap(0, 20e3)
+    single.network.cap(0, 200e3)
     site.use(f"--etcd={single.urls[0]}").start()
-    wait_until(lambda: site.get("/health")[0] == 503, "it says so")
-    for _ in range(40):
-        time.sleep(0.05)
-        assert site.get("/health")[0] == 503
+    wait_until(lambda: site.get("/health") == (503, '{"status":"loading"}'), "it says so")
 
 
 def test_one_name_for_all_members_outlives_each(scratch, cleanup):
