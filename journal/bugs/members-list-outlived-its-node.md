@@ -8,7 +8,7 @@ Status: fixed.
 
 **Cause.** The call read the connection's last list, and had no way to fail.
 
-**Fix.** It fails if the connection has ended, and asks the node for an answer, so that a silent one fails it within the timeout. The asyncio form does not wait, and so notices only an end.
+**Fix.** It fails if the connection has ended, and asks the node for an answer, so that a silent one fails it within the timeout. The asyncio form does not wait, and so notices only an end. A call too hurried for a node that is just starting still gets the last list, for one timeout.
 
 **Test.** `test_a_store_whose_node_is_away_lists_no_members`.
 

@@ -157,7 +157,7 @@ const std::string& Client::node() const { return state_->node(); }
 // The node sends each change by itself, so any answer shows that the list is the latest.
 Result<std::vector<std::string>> Client::members(bool all, const Wait& wait) const {
   const auto session = state_->session(wait);
-  if (!session->is_inherited()) {
+  if (!session->is_inherited() && !session->awaits_successor()) {
     Result<> is_current = session->check_usable();
     if (is_current && wait.timeout != Duration()) {
       Deadline deadline(wait);

@@ -214,8 +214,16 @@ Error Session::gone_error() const {
 
 void Session::note_absence(const Error& why) {
   const std::lock_guard lock(mutex_);
+  successor_silent_since_ =
+      why.code == ErrorCode::kTimeout ? std::min(successor_silent_since_, os::now()) : kNever;
   if (ended_ && !is_closing_)
     ended_->message = gone_error().message + "; it is not back yet: " + why.message;
+}
+
+bool Session::awaits_successor() {
+  const std::lock_guard lock(mutex_);
+  return !is_closing_ && successor_silent_since_ != kNever &&
+         os::now() - successor_silent_since_ < timeout();
 }
 
 // The puts cannot do this themselves: one may be paused, or may have called close() from a signal.

@@ -72,6 +72,8 @@ class Session final : private os::ForkObserver {
   bool has_ended();
   // Adds to the error of a session whose node has gone why no other could be opened.
   void note_absence(const Error& why);
+  // A new node listens in its node's place, and has not yet had a timeout in which to answer.
+  bool awaits_successor();
   bool has_unsent();
   bool is_given_up_by(const Deadline& deadline) const;
   Error silence_error() const;
@@ -200,6 +202,7 @@ class Session final : private os::ForkObserver {
   bool hung_up_ = false;
   bool has_forked_ = false;  // With views, which the node has been told.
   std::optional<Error> ended_;
+  Time successor_silent_since_ = kNever;
 
   bool has_freed_pages_ = false;  // At least once, after the connection's end.
   bool has_ended_views_ = false;  // Since then.
