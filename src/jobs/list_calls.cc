@@ -132,6 +132,10 @@ void ListRefsCall::on_beat() {
       std::max(cluster_.catalog.away_since(), list_.has_gap != 0 ? Time() : asked_at_);
   if (is_asking_catalog() && away != kNever && cluster_.catalog.gives_up_at(away) <= context_.now)
     return fail(not_sent(cluster_.catalog.failure()));
+  // A list that has met a loss gives the catalog only what is left of its own time.
+  const bool is_out_of_time = is_confirming_ && beats_ > std::max(impatient_at_, moving_until_);
+  if (is_out_of_time && asked_ && cluster_.catalog.away_since() != kNever)
+    return fail(not_sent(cluster_.catalog.failure()));
   if (must_start_again_) return start();
   if (!has_slices_ || is_confirming_) return;
   if (!std::exchange(has_moved_, false) && !is_impatient() && !is_in_line) read_catalog();

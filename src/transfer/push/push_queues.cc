@@ -30,6 +30,7 @@ PushQueues::Queue& PushQueues::queue_for(const Key& key) {
   queue = std::make_unique<Queue>(to, key, id);
   by_id_.emplace(std::pair(key.to, id), queue.get());
   to.queues.push_back(*queue);
+  if (key.keep == wire::Keep::kScattered) to.scatters.push_back(*queue);
   ++to.queue_count;
   if (id == wire::QueueId::kPushes) of_pushes_.push_back(*queue);
   return *queue;
@@ -53,8 +54,7 @@ Map<ObjectId, PushQueues::Queue*> PushQueues::scatters_to(PeerId peer) const {
   Map<ObjectId, Queue*> queues;
   Destination* to = find_stable(destinations_, peer);
   if (to == nullptr) return queues;
-  for (Queue& queue : to->queues) {
-    if (queue.key.keep != wire::Keep::kScattered) continue;
+  for (Queue& queue : to->scatters) {
     for_each_open(queue, [&](Entry& entry, bool) { queues.emplace(entry.item().ref.id, &queue); });
   }
   return queues;

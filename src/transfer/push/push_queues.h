@@ -150,6 +150,7 @@ class PushQueues {
   struct Changed;
   struct Deferred;
   struct Starved;
+  struct OfScatters;
   struct OfPushes;
 
   struct Entry {
@@ -195,6 +196,7 @@ class PushQueues {
                  ListHook<Changed>,
                  ListHook<Deferred>,
                  ListHook<Starved>,
+                 ListHook<OfScatters>,
                  ListHook<OfPushes> {
     Queue(Destination& destination, const Key& common, wire::QueueId number)
         : to(destination), key(common), id(number) {}
@@ -227,6 +229,7 @@ class PushQueues {
     Detector::Watch watch;
     std::optional<Lateness::Watch> lateness;  // Once it has had a queue that may pass it over.
     List<Queue> queues;
+    List<Queue, OfScatters> scatters;  // Those of them.
     std::size_t queue_count = 0;
     std::size_t offered = 0;            // In all its queues.
     std::size_t lent = 0;               // Of those.

@@ -25,5 +25,20 @@ TEST(FarLists, EndThoughTheRoundTripsToAllWritersExceedTheTimeout) {
   EXPECT_GT(cluster.now() - began, kTimeout);
 }
 
+TEST(FarLists, ThatHaveMetALossGiveASilentCatalogNoNewTimeout) {
+  Cluster cluster(5, {.store_bytes = 2 * kMiB});
+  cluster.pass(kTimeout);
+  ASSERT_EQ(cluster.put(1, key_of(1, 1), kKiB), kSuccess);
+  cluster.pass(2 * kTimeout);
+  cluster[1].is_paused = true;
+  const wire::Tag list = cluster[0].list();
+  cluster.pass(kTimeout * 6 / 10);
+  cluster.catalog().is_paused = true;
+  EXPECT_EQ(cluster.finish(0, list, kTimeout * 4 / 10), ErrorCode::kNodeUnreachable);
+  cluster[1].is_paused = cluster.catalog().is_paused = false;
+  cluster.pass(2 * kTimeout);
+  EXPECT_EQ(cluster.finish(0, cluster[0].list(), kTimeout), kSuccess);
+}
+
 }  // namespace
 }  // namespace plasmid::datasets
