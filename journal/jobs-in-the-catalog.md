@@ -1,6 +1,6 @@
 # The catalog records jobs and frees, and tells only the nodes that are concerned
 
-2027-01-10. **Stands.** It replaces rules F1, F3, J1, J2 and the second half of D2 in [jobs](jobs.md), and all of [ends and orphans](ends-and-orphans.md).
+2027-01-10. **Stands.** It replaces rules F1, F3, J1, J2 and the second half of D2 in [jobs](jobs.md), and all of [ends and orphans](ends-and-orphans.md). Its rule J4 has gone since: [a job's objects never give way](bugs/jobs-in-use-were-dropped-as-orphans.md), and [an old copy ends no share](bugs/catalog-old-copy-ended-living-shares.md) that was opened again.
 
 ## The problem
 Jobs, ends and frees lived in the nodes' memory. Every node gossiped all jobs and all ends, and four *recorders* kept each share's frees and handed them on.
