@@ -119,7 +119,7 @@ class Etcd final : public Storage {
       has_taken_over_ = leader_.starts_with(fmt::format("{:016x} ", own_id_));  // Unanswered.
       // So that a takeover has little left to read. While the leader is silent, nothing delays
       // that.
-      while (!has_taken_over_ && read_page(page_, false) && is_behind_ &&
+      while (!has_taken_over_ && leader_ != kNobody && read_page(page_, false) && is_behind_ &&
              os::now() < changed_at_ + tick_) {
       }
     }
