@@ -219,7 +219,10 @@ def test_a_damaged_key_is_refused(single):
     "url", ["etcd:2379", "http://etcd", "http://me@etcd:2379", "https://etcd:2379"]
 )
 def test_a_bad_url_is_refused(single, url):
-    assert "https://" in single[0].use(f"--etcd={url}").refusal()
+    """The last is well formed, and only lacks its --etcd-ca."""
+    done = run(*single[0].use(f"--etcd={url}").command)
+    assert done.returncode == (1 if url.startswith("https") else 2) and "https://" in done.stderr
+    assert "me@" not in done.stderr
 
 
 def test_with_tls_each_side_checks_the_others_certificate(scratch, cleanup):
