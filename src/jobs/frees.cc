@@ -63,8 +63,9 @@ void Frees::on_item(const wire::ShareRun& item, bool is_proved, bool is_notice) 
   const bool is_of_all = item.is_gone() || item.run.end - item.run.first == kAll.end;
   if (is_notice && is_of_all && share->is_described() &&
       !cluster_.catalog.has_followed(share->opened_at)) {
-    to_check_.add(share->id);
-  } else if (item.run.is_valid()) {
+    return to_check_.add(share->id);
+  }
+  if (item.run.is_valid()) {
     const Runs added = add(*share, std::span(&item.run, 1));
     if (!added.empty()) on_news_(*share, added, is_notice);
   } else if (item.is_gone() && is_proved) {
