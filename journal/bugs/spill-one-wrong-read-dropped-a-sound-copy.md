@@ -12,4 +12,6 @@ Status: fixed.
 
 **Test.** `test_one_wrong_read_of_the_disk_costs_no_copy`, for every way of reading, on the holder and on another node.
 
+At 642eeda2, seed 24000000036 seemed to show another false drop, but the simulator's checker was wrong. A bit flipped in a spilled copy. The disk failed, so the node set that copy aside to fetch the object anew, and took it back when the fetch failed. The checker took it for a new copy, and so called its later drop as damaged false. It now knows a copy that comes back.
+
 **Cost.** A damaged copy is read twice before its reader turns to another.

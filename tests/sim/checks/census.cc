@@ -16,9 +16,13 @@ void Census::take(NodeId node, const Store& store, const Shares& shares) {
     if (visible) presence->was_viewed = copy->reads() > 0;
     if (visible == presence->is_visible()) continue;
     if (!visible) {
+      presence->is_set_aside = copy != nullptr && store.is_fetched_anew(*copy);
       on_vanished(*presence);
       continue;
     }
+    const bool is_back = std::exchange(presence->is_set_aside, false) && copy->is_unreadable();
+    if (!is_back && !presence->stays.empty())
+      presence->earlier_copy_until = presence->stays.back().end;
     on_appeared(*presence);
     // It may be on the move already, or adopted from one on disk. Its reader checks that one.
     if (copy->is_in_memory()) check_bytes(*presence, store.bytes(*copy));
@@ -77,6 +81,7 @@ void Census::on_vanished(Presence& presence) {
 void Census::on_node_died(NodeId node) {
   for (Presence* presence : catalog_.presences_on(node)) {
     if (presence->is_visible()) presence->stays.back().end = run_.now();
+    presence->is_set_aside = false;
     presence->whole_until = std::min(presence->whole_until, run_.now());
     presence->recorded = presence->freed_since = kNever;
     presence->node_died = std::min(presence->node_died, run_.now());

@@ -37,8 +37,8 @@ bool is_true(const World& world, const Presence& holder, Proof proof) {
       return owner.job == nullptr &&
              (owner.ended != kNever || world.views.was_removed(owner.node, object.ref.id.owner));
     case Proof::kDamaged:  // It must be this copy, and not an earlier one on that node.
-      return holder.was_damaged && (holder.stays.size() < 2 || holder.damaged_at == Time::min() ||
-                                    holder.damaged_at >= holder.stays.end()[-2].end);
+      return holder.was_damaged &&
+             (holder.damaged_at == Time::min() || holder.damaged_at >= holder.earlier_copy_until);
     case Proof::kUncommitted:
       return is_uncommitted(world, holder);
     case Proof::kExpired:

@@ -74,12 +74,16 @@ struct Presence {
   bool was_damaged = false;     // By a flipped bit in this node's memory or file, or a failed read.
   bool may_look_wrong = false;  // The bit was in memory, where only a read's check finds it.
   Time damaged_at = Time::min();  // When the last bit flipped.
-  std::uint32_t offers = 0;       // Of it to this node. A reset has one made again.
-  Time placement_offered{};       // The last time. Such an offer has a visible copy hashed.
-  bool was_read = false;          // A worker here has asked for it.
-  bool is_original = false;       // One of the primaries when its copies were confirmed.
-  bool was_let_go = false;        // Its node has been drained, or has given up on the owner.
-  Time node_died = kNever;        // For the first time.
+  // The end of the last stay of an earlier copy. An unreadable copy is set aside while the object
+  // is fetched anew, and if that fails, its next stay is of the same bytes on disk.
+  Time earlier_copy_until = Time::min();
+  bool is_set_aside = false;
+  std::uint32_t offers = 0;  // Of it to this node. A reset has one made again.
+  Time placement_offered{};  // The last time. Such an offer has a visible copy hashed.
+  bool was_read = false;     // A worker here has asked for it.
+  bool is_original = false;  // One of the primaries when its copies were confirmed.
+  bool was_let_go = false;   // Its node has been drained, or has given up on the owner.
+  Time node_died = kNever;   // For the first time.
 };
 
 struct Object {
