@@ -196,7 +196,9 @@ class BatchWriter {
                                                      shares[0].bytes <= batch_sizes_.next());
     // Even a job's single puts take part, so that jobs which fill a store with them are found out.
     const bool is_of_job = saving_.is_in_job() && saving_.job != kStandingJob;
-    if (!is_local || !is_one_batch || saving_.copies > 1 || is_of_job) watch_.send(scatter, shares);
+    // An earlier attempt's request would go on refusing batches for want of a booking.
+    if (!is_local || !is_one_batch || saving_.copies > 1 || is_of_job || attempts_ > 1)
+      watch_.send(scatter, shares);
     must_end_scatter_ = must_end_scatter_ ||
                         (saving_.is_in_job() && homes_.size() > 1 && !(is_local && is_one_batch) &&
                          session_.protocol() >= wire::kChecksSince);

@@ -122,6 +122,23 @@ def test_a_put_on_a_draining_node_names_the_members_that_are_silent(start_cluste
             store.put(b"C", job=job)
 
 
+def test_a_detached_scatter_that_resorts_to_its_own_node_waits_for_room(start_cluster, background):
+    cluster = start_cluster(2, store="16MiB", timeout=NO_VERDICT)
+    store, other = cluster.connect(0), cluster.connect(0)
+    store.put(b"opens the share", detached=True)
+    data = random_bytes(200 * KIB)
+    with frozen(cluster.nodes[1]):
+        scatter = background(store.scatter, [data], [cluster.names[1]], detached=True)
+        wait_until(lambda: store.stats()["store_used_bytes"] >= len(data), "it is staged")
+        hog = other.create(store.stats()["store_capacity_bytes"] - 360 * KIB)
+        heir = background(other.create, 240 * KIB)  # Of the room that the staged copy leaves.
+        wait_until(lambda: heir.done() or scatter.done(), "the home is passed over")
+        wait_until(lambda: scatter.done() or store.stats()["waiting_for_room"], "it lacks room")
+        hog.discard()
+        assert store.get_many(scatter.result()) == [data]
+        heir.result().discard()
+
+
 def test_a_name_that_was_never_a_members_is_not_passed_over(start_cluster):
     cluster = start_cluster(3, timeout=2)
     stranger = start_cluster(1)
