@@ -108,7 +108,10 @@ Time Uplink::gives_up_at(Time began) const {
 
 Failure Uplink::failure() const {
   const Failure refused{ErrorCode::kNodeUnreachable, refusal_, blamed_};
-  return refused.is_of_catalog() ? refused : Failure{refused.code, Cause::kCatalogAway, blamed_};
+  if (refused.is_of_catalog()) return refused;
+  const bool is_mismatch = refusal_ == Cause::kWrongSecret || refusal_ == Cause::kWrongEncryption ||
+                           refusal_ == Cause::kWrongVersion;
+  return {refused.code, is_mismatch ? Cause::kCatalogRefuses : Cause::kCatalogAway, blamed_};
 }
 
 Time Uplink::connect_at() const {

@@ -18,6 +18,8 @@ std::string_view explain_catalog(Cause cause) {
     case Cause::kCatalogOther:
       return "it is another cluster's, or its directory was made anew; restart it with this "
              "cluster's directory. Objects can still be read by their refs";
+    case Cause::kCatalogRefuses:
+      return "it refuses this node's secret, encryption or version; the node's log says which";
     case Cause::kCatalogEnded:
       return "this node's cluster was ended by `plasmid stop --all`";
     case Cause::kNotCatalog:

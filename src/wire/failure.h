@@ -45,8 +45,9 @@ enum class Cause : std::uint8_t {
   kAlone,         // A node without --join.
   kNoMember,      // The node that was dialed has not joined, or has lost its name.
   kForeignObject,
-  kLate,    // Only advice, to go to another node. See Lateness.
-  kCutOff,  // No member answers the node that is named, so the fault is probably its own.
+  kLate,            // Only advice, to go to another node. See Lateness.
+  kCutOff,          // No member answers the node that is named, so the fault is probably its own.
+  kCatalogRefuses,  // In the handshake.
 };
 
 // Why something did not work for one object, small enough to send for each of thousands. The
@@ -61,7 +62,10 @@ struct Failure {
 
   explicit operator bool() const { return code != ErrorCode{}; }
 
-  bool is_of_catalog() const { return cause >= Cause::kCatalogAway && cause <= Cause::kAlone; }
+  bool is_of_catalog() const {
+    return (cause >= Cause::kCatalogAway && cause <= Cause::kAlone) ||
+           cause == Cause::kCatalogRefuses;
+  }
 
   // The node could not be heard from, which proves nothing about its copies.
   bool is_silence() const {

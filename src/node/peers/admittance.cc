@@ -6,6 +6,7 @@
 #include <functional>
 #include <ranges>
 
+#include "catalog/streams.h"
 #include "node/log.h"
 
 namespace plasmid {
@@ -42,6 +43,7 @@ void Admittance::flush(Time now, bool was_dialed) {
     };
   }
   if (!membership.has_joined()) return await_verdict(now);
+  believes_refusal_at_ = kNever;
   if (!has_joined_)
     ready_by_ = now + ticks_length(std::min(timeout_, kLongestWaitToJoin), kAskAfter);
   look_for_refusals(now);
@@ -56,6 +58,11 @@ void Admittance::flush(Time now, bool was_dialed) {
 void Admittance::await_verdict(Time now) {
   const catalog::Client& catalog = core_.catalog();
   const Cause cause = catalog.last_refusal();
+  // A refusal is not authenticated, and damage looks like one. So it must outlast further dials.
+  const Time after_redials = now + (catalog::redial_period(timeout_) * 5 / 2);
+  believes_refusal_at_ = is_mismatch(cause) && !is_ready_ && seeds_ == 1
+                             ? std::min(believes_refusal_at_, after_redials)
+                             : kNever;
   if (obstacle_ == Obstacle::kProbing && catalog.away_since() == kNever)
     ready_by_ = std::max(ready_by_, now + ticks_length(timeout_, kGiveUpAfter));
   if (obstacle_ == Obstacle::kTaken && !core_.is_in_use()) {
@@ -63,7 +70,7 @@ void Admittance::await_verdict(Time now) {
                 fmt::format("another node answers to the name {}; give each node an --advertise "
                             "of its own",
                             core_.context().settings.name)};
-  } else if (!is_ready_ && is_mismatch(cause) && (seeds_ == 1 || now >= ready_by_)) {
+  } else if (!is_ready_ && is_mismatch(cause) && now >= std::min(believes_refusal_at_, ready_by_)) {
     refusal_ = {
         ErrorCode::kInvalidArgument,
         fmt::format("cannot join {}: {}", catalog.failure().node.to_string(), explain(cause))};
@@ -183,7 +190,7 @@ void Admittance::look_for_refusals(Time now) {
 Time Admittance::deadline() const {
   const bool awaits_subjects = has_joined_ && !has_told_join_ && redial_at_ == kNever;
   return std::min({is_ready_ && !awaits_subjects ? kNever : ready_by_, redial_at_,
-                   has_lost_name() ? call_at_ : expects_dial_by_});
+                   believes_refusal_at_, has_lost_name() ? call_at_ : expects_dial_by_});
 }
 
 }  // namespace plasmid

@@ -44,6 +44,7 @@ class Admittance {
   const std::size_t seeds_;
   const Duration timeout_;
   Time ready_by_;
+  Time believes_refusal_at_ = kNever;
   bool is_ready_ = false;
   bool has_joined_ = false;
   bool has_told_join_ = false;

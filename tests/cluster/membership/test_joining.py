@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import itertools
 import json
 import select
 import signal
@@ -14,6 +15,7 @@ import plasmid
 from faults import TIMEOUT
 from plasmid import launch
 from plasmid.aio import AsyncStore
+from relay import ANSWER_BYTES, split_name
 from support import PATIENCE_SECONDS, PROGRAM, frozen, run, wait_until, wait_until_empty
 from watching import events, get_json, request
 
@@ -383,6 +385,42 @@ def test_a_node_that_was_paused_catches_up_before_it_answers(joining, background
         get, put = background(task.get, ref), background(lambda: task.put(b"late", job=ended))
     assert isinstance(get.exception(PATIENCE_SECONDS), plasmid.ObjectFreed)
     assert isinstance(put.exception(PATIENCE_SECONDS), plasmid.JobEnded)
+
+
+def test_one_damaged_handshake_does_not_end_a_starting_node(joining, background):
+    def carry(source, target, is_damaged):
+        with contextlib.suppress(OSError):
+            if is_damaged:
+                answer = bytearray(source.recv(ANSWER_BYTES, socket.MSG_WAITALL))
+                answer[-1] ^= 1
+                target.sendall(answer)
+            while chunk := source.recv(1 << 16):
+                target.sendall(chunk)
+            target.shutdown(socket.SHUT_WR)
+
+    def relay(listener):
+        for dials in itertools.count():
+            near = listener.accept()[0]
+            far = socket.create_connection(split_name(joining.catalog.address))
+            background(carry, near, far, False)
+            background(carry, far, near, dials == 0)
+
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        background(relay, listener)
+        try:
+            store = joining.start(joining.plan(join=f"127.0.0.1:{listener.getsockname()[1]}"))
+            assert when_reachable(store.jobs) == []
+        finally:
+            listener.shutdown(socket.SHUT_RDWR)
+
+
+def test_a_call_says_that_the_catalog_refuses_the_secret(joining, scratch):
+    [store] = joining.grow_to(1)
+    (scratch / "secret").write_text("a secret that the catalog has not read")
+    joining.nodes[0].process.send_signal(signal.SIGHUP)
+    wait_until(lambda: "different secret" in joining.nodes[0].log.read_text(), "it is refused")
+    with pytest.raises(plasmid.NodeUnreachable, match="secret"):
+        store.jobs()
 
 
 def test_a_node_with_another_secret_is_not_removed_and_its_job_is_named(joining, scratch):

@@ -143,7 +143,7 @@ def test_the_options_are_read_however_they_were_written(start_cluster, form):
 def test_a_word_that_names_no_node_is_pointed_out(scratch, line, advice):
     options = ["--listen=127.0.0.1:0", f"--socket={scratch}/s", f"--join=127.0.0.1:1,{line}"]
     ended = run(machine.native_binary(), "node", "--store=8MiB", *options)
-    assert ended.returncode == 1 and "in --join" in ended.stderr and advice in ended.stderr
+    assert ended.returncode == 2 and "in --join" in ended.stderr and advice in ended.stderr
 
 
 def start_behind_nat(machines, host: int, *options: str) -> plasmid.Store:
