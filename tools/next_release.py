@@ -49,10 +49,12 @@ M stamped(M message) {
   return message;
 }
 
+// A message may have grown in this release too, so growth alone does not show the further field.
 template <class M>
-void check_stamp(const M& message, std::uint16_t growth) {
-  if (message.further != (growth == 0 ? 0 : stamp_of(M::kKind))) std::abort();
-  if (growth == 0) {
+void check_stamp(const M& message, std::size_t head) {
+  const bool has_field = head >= sizeof(M);
+  if (message.further != (has_field ? stamp_of(M::kKind) : 0)) std::abort();
+  if (!has_field) {
     TRACE_ONCE("without the field: " + std::to_string(M::kKind));
   } else {
     TRACE_ONCE("with the field: " + std::to_string(M::kKind));
@@ -84,7 +86,7 @@ INSERTIONS = (
     (
         "src/wire/codec.h",
         r"std::min\(head, kHeadSize<M>\)\);\n",
-        "check_stamp<M>(message, growth);",
+        "check_stamp<M>(message, head);",
     ),
     ("src/wire/route.h", r"\nstruct Route \{(?s:.*?)\n\};\n", _FURTHER_TO_OWNER),
     (
@@ -145,7 +147,7 @@ INSERTIONS = (
         }
         if (protocol() >= wire::kFurtherSince) {
           if (message.kind == wire::Got::kKind) wire::append(outbox(), wire::Further{});
-        } else if (message.growth != 0) {
+        } else if (message.growth != 0 && wire::ToOwnerKinds::include(message)) {
           TRACE_ONCE("field: to an owner, through an old node");
         }""",
     ),
