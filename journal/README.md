@@ -82,6 +82,7 @@ Now [a small catalog](catalog.md) records the members, the jobs and what they sa
 | [Large objects are paged, and only small ones move](fragmentation.md) | Stands |
 | [A node without privileges raises its neighbours' OOM scores](oom-killer.md) | Stands |
 | [Long answers take turns, at the node that asks, at the steward and at the catalog](long-answers.md) | Stands |
+| [An heir asks each member once which of its shares that member knows](surveys.md) | Stands |
 
 ### Failures
 | Decision | Does it stand? |

@@ -5,11 +5,16 @@ with which an independent review first showed the bug. The [known issues](../../
 [the cost of all the fixes together](../runs/cost-of-1.1.md) was measured separately.
 
 ## Still open
-- [A put whose node dies leaves some of its objects in `refs`](jobs-put-whose-node-dies-stays-listed.md)
-- [A load into tight stores can find no room on its own node](saves-load-needs-room-on-its-own-node.md)
 - [An fsspec file that nobody closes can go unreported, or be saved after a failure](fsspec-unclosed-file-in-a-pool.md)
+- [A stopping node does not ask about a copy that comes in its last moments](drains-copy-of-the-last-round-is-not-checked.md)
+- [A put whose node dies leaves some of its objects in `refs`](jobs-put-whose-node-dies-stays-listed.md)
+- [An old copy of the catalog gives short lists while nobody can expose it](catalog-old-copy-lists-too-little.md)
+- [A free for a removed node's worker is lost if the asking node restarts](frees-for-a-removed-node-end-with-their-sender.md)
 - [Pushes of two workers on one node can change order](pushes-of-two-workers-change-order.md)
+- [A drain of tens of thousands of jobs overloads the cluster, and stalls](drains-many-jobs-overload-the-cluster.md)
+- [A load into tight stores can find no room on its own node](saves-load-needs-room-on-its-own-node.md)
 - [A suspended worker keeps its node's whole store after the node's end](client-suspended-worker-keeps-the-store.md)
+- [A list fails on a node that reaches everything, while others are cut off from each other](jobs-list-fails-for-a-cut-between-others.md)
 - [Single puts can take the room that their readers need](store-single-puts-book-nothing.md)
 - [Every reader retains a dataset whose primary no node can take](datasets-every-reader-retains.md)
 - [A short cut beside resets, or beside another cut, can give a false error](transfer-short-cut-beside-resets.md)
@@ -56,6 +61,7 @@ with which an independent review first showed the bug. The [known issues](../../
 - [`--init` wrote through another user's link](catalog-init-followed-a-planted-link.md)
 - [The catalog did not notice that its log was removed or damaged](catalog-lost-its-log-unnoticed.md)
 - [A move to etcd that failed at its end could not be repeated](catalog-move-to-etcd-could-not-be-repeated.md)
+- [A catalog that moved to a new address within half a timeout failed calls](catalog-new-address-was-found-late.md)
 - [An old copy of the catalog had objects dropped, or called freed, that nobody had freed](catalog-old-copy-ended-living-shares.md)
 - [A node that had written to an old copy made the latest directory unusable](catalog-old-copy-ruined-the-latest.md)
 - [After etcd was restored under a running catalog, saved objects were dropped](catalog-restored-etcd-was-believed.md)
@@ -70,15 +76,21 @@ with which an independent review first showed the bug. The [known issues](../../
 - [A drain of a stopping node trusted a roll call from before it began](drains-by-hand-trusted-an-earlier-roll-call.md)
 - [A node that left with notice left its job in doubt for good](drains-notice-left-a-doubt.md)
 - [`plasmid stop` exited with 0 though objects were lost](drains-stop-reported-success-for-a-loss.md)
+- [A large free that raised took effect only in part](frees-large-free-took-effect-in-part.md)
+- [A removed node that returned served a freed object again](frees-removed-node-served-a-freed-object.md)
+- [A holder that returned while the catalog was away served freed objects](frees-returning-holder-served-a-freed-object.md)
 - [While the catalog restarted, a freed object gave `ObjectLost`](frees-short-outage-called-a-freed-object-lost.md)
 - [fsspec's `mv` freed keys that it had not copied](fsspec-move-freed-what-it-had-not-copied.md)
 - [fsspec went on with a namesake in the middle of a call](fsspec-resolved-a-name-at-each-step.md)
 - [fsspec saved half a file, and dropped a whole one](fsspec-saved-without-a-sign-of-success.md)
 - [fsspec's searches from the root found nothing](fsspec-search-of-all-jobs-found-nothing.md)
+- [`jobs` gave old counts as true while a writer was cut from the catalog](jobs-counts-were-stale-beyond-a-cut.md)
 - [A doubt did not end when a removed witness returned](jobs-doubt-outlasted-a-removed-witness.md)
 - [An ended job's objects beyond a cut gave `ObjectLost`](jobs-ended-object-beyond-a-cut-was-called-lost.md)
+- [The heir of thousands of jobs froze, and then the next heir did](jobs-heir-of-many-jobs-froze.md)
 - [A connected driver's job was dropped as an orphan](jobs-in-use-were-dropped-as-orphans.md)
 - [A gather's later slice waited anew for a steward that could not tell](jobs-late-search-waited-anew-for-a-steward.md)
+- [A list that had met a loss gave the catalog a timeout of its own](jobs-list-gave-the-catalog-a-new-timeout.md)
 - [A list always raised once its writers' round trips added up to the timeout](jobs-list-gave-up-on-many-far-writers.md)
 - [Workers that listed a job together had nodes killed for lack of memory](jobs-listings-had-no-budget.md)
 - [A put that could not have its copies tried every member in turn](jobs-put-tried-every-member-in-turn.md)
@@ -91,10 +103,13 @@ with which an independent review first showed the bug. The [known issues](../../
 - [A handle from `lost` called a living object lost, and failed other reads](lists-handle-of-a-lost-object-was-read.md)
 - [`refs` listed objects that their call then took back](lists-showed-what-a-call-took-back.md)
 - [A displaced node exited with the only copies](members-displaced-node-left-with-last-copies.md)
+- [`nodes()` gave a dead node's last list for ever](members-list-outlived-its-node.md)
 - [`plasmid remove` left the job of a driver that had died with the machine](members-removal-left-a-dead-drivers-job.md)
+- [`plasmid remove` missed the earlier node of a name whose address had changed](members-removal-missed-a-changed-address.md)
 - [A rolling change of the encryption or the secret lost every object](members-rollout-of-a-shared-setting-lost-everything.md)
 - [A bad option was retried for ever, or silently made a cluster of one](node-bad-options-were-retried-or-swallowed.md)
 - [A worker that had just connected passed for one of the release before](node-new-worker-passed-for-an-older-release.md)
+- [One damaged handshake ended a starting node, and a refusal was called silence](node-one-damaged-handshake-ended-a-start.md)
 - [A node in a pod took its workers for itself](node-took-workers-in-pods-for-itself.md)
 - [Gets of ranges held part of their room, and waited for the rest](ranges-calls-deadlocked-over-room.md)
 - [A range gave another object's bytes, or a flipped bit, with no error](ranges-checksum-not-tied-to-the-ref.md)
@@ -131,10 +146,12 @@ with which an independent review first showed the bug. The [known issues](../../
 - [`plasmid jobs --accept-loss` ignored a job's shuffles](shuffles-loss-could-not-be-accepted.md)
 - [A shuffle's reader waited for a silent holder, and then for the catalog](shuffles-read-waited-two-timeouts.md)
 - [A shuffle's rerun needed room for its producer twice](shuffles-rerun-needed-room-twice.md)
+- [A shuffle's winner took itself for a loser, and freed pieces in use](shuffles-winner-took-itself-for-a-loser.md)
 - [`write_shuffle` confirmed pieces that were already lost](shuffles-write-confirmed-lost-pieces.md)
 - [A job of one machine under `salloc` had no catalog](slurm-one-machine-under-salloc-had-no-catalog.md)
 - [Slurm's time limit ended the catalog, so nothing could be saved](slurm-time-limit-ended-the-catalog.md)
 - [One wrong read of the spill disk dropped a sound last copy](spill-one-wrong-read-dropped-a-sound-copy.md)
+- [A detached scatter that resorted to its own node did not wait for room](store-detached-scatter-did-not-wait-at-its-own-node.md)
 - [Freeing an adopted object evicted its spilled original, which was the last copy](store-free-of-an-adopter-evicted-a-last-copy.md)
 - [A task could still compute with a ref in place of its value](tasks-guard-let-refs-pass-for-values.md)
 - [A split task returned a result that was already lost](tasks-split-task-returned-a-lost-result.md)
