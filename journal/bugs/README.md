@@ -5,7 +5,7 @@ with which an independent review first showed the bug. The [known issues](../../
 [the cost of all the fixes together](../runs/cost-of-1.1.md) was measured separately.
 
 ## Still open
-- [An fsspec file that nobody closes can go unreported, or be saved after a failure](fsspec-unclosed-file-in-a-pool.md)
+- [An fsspec file that a pool's task never closes can go unreported](fsspec-unclosed-file-in-a-pool.md)
 - [A stopping node does not ask about a copy that comes in its last moments](drains-copy-of-the-last-round-is-not-checked.md)
 - [A put whose node dies leaves some of its objects in `refs`](jobs-put-whose-node-dies-stays-listed.md)
 - [An old copy of the catalog gives short lists while nobody can expose it](catalog-old-copy-lists-too-little.md)
@@ -81,6 +81,7 @@ with which an independent review first showed the bug. The [known issues](../../
 - [A holder that returned while the catalog was away served freed objects](frees-returning-holder-served-a-freed-object.md)
 - [While the catalog restarted, a freed object gave `ObjectLost`](frees-short-outage-called-a-freed-object-lost.md)
 - [fsspec's `mv` freed keys that it had not copied](fsspec-move-freed-what-it-had-not-copied.md)
+- [A pool's task succeeded without its fsspec file, and a failed call of PyArrow saved half of one](fsspec-outcome-hidden-from-a-finalizer.md)
 - [fsspec went on with a namesake in the middle of a call](fsspec-resolved-a-name-at-each-step.md)
 - [fsspec saved half a file, and dropped a whole one](fsspec-saved-without-a-sign-of-success.md)
 - [fsspec's searches from the root found nothing](fsspec-search-of-all-jobs-found-nothing.md)

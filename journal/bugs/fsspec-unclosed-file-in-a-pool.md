@@ -1,17 +1,16 @@
-# An fsspec file that nobody closes can go unreported, or be saved after a failure
+# An fsspec file that a pool's task never closes can go unreported
 
 Status: open.
 
 **Who found it.** An independent tester (a model).
 
-**How it showed.** - A task in a pool opens a file, never closes it, and returns. The file is not saved. Only a warning and the worker's next call say so, since no pool looks at a worker's exit status.
-- A native call of PyArrow fails, and had been given a compressed or buffered stream with no name. The stream's destructor closes the file, which saves what was written.
+**How it showed.** A task in a process pool calls `np.savetxt(fs.open(url, "wb"), ...)`, and succeeds. The file is not saved. If the collector comes for it, a warning and the worker's next call say so.
 
-**Cause.** A finalizer cannot raise. And it often cannot tell a success from a failure: a function may have returned early, and PyArrow hides the exception in flight while its destructor calls `close`.
+**Cause.** NumPy leaves the file in a cycle, so it is still open when the task ends, as is a file that a worker keeps for its next task. And no pool looks at a worker's exit status.
+A file that is released during its task [does fail the task](fsspec-outcome-hidden-from-a-finalizer.md), but only in the pools of `concurrent.futures` and `multiprocessing`. The frames in which Dask, joblib or Ray run a task are not recognized.
 
-**What was tried.** [The cases that can be told](../fsspec.md#when-a-file-is-saved) are saved, or dropped with their error. To save the rest would give half files their keys for good. To refuse the second case would drop the file of the same call when it succeeds.
-An exception that is injected into the releasing thread arrives at no fixed place. In a thread pool it can strike after the task, and leave its future pending for ever.
+**What is left to try.** To hook the pool's frame when a file is opened, and to run the collector at the task's end if the file is still open. That would trace every task that writes a file, and take a debugger's tracer for as long. And to recognize other pools' frames. Neither has been tried.
 
-**Test.** `test_a_pools_task_that_leaves_its_file_to_the_collector_saves_it_or_fails` and `test_a_native_call_that_fails_saves_no_compressed_stream`, which are expected to fail.
+**Test.** `test_a_task_whose_file_outlives_it_in_a_cycle_saves_it_or_fails`, which is expected to fail.
 
-**Cost.** Open a file in a `with` of its own, and neither arises.
+**Cost.** Open a file in a `with` of its own, and it does not arise.

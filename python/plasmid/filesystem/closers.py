@@ -159,6 +159,11 @@ class Opening:
             return self._offset <= caller.f_lasti < end.offset or None
         return False if self._is_returning() else None
 
+    def is_passed_on(self, caller: FrameType) -> bool:
+        """Whether a later call of the opening statement has the file, and may yet fail."""
+        is_later = caller is self._running() and caller.f_lasti > self._offset
+        return is_later and not _is_close(caller.f_code, caller.f_lasti)
+
     def has_failed(self) -> bool:
         """For a finalizer: whether a handler is letting go of the traceback that kept the file."""
         frame = list(_releasers())[-1]

@@ -10,7 +10,7 @@ from typing import TYPE_CHECKING, Any
 from fsspec.spec import AbstractBufferedFile
 
 from plasmid import Ref, _native
-from plasmid.filesystem import closers
+from plasmid.filesystem import closers, steps
 from plasmid.filesystem.uploads import Upload
 
 if TYPE_CHECKING:
@@ -71,8 +71,9 @@ class Writer(PlasmidFile):
         is_collected, self._is_wrapper_collected = self._is_wrapper_collected, False
         if self.closed or is_collected or closers.is_in_finalizer() > self._was_in_finalizer:
             return  # That a wrapper is collected says nothing of the file's success.
+        caller = sys._getframe().f_back
         if self._opening.is_by_arrow:
-            is_meant = self._opening.is_close_meant(sys._getframe().f_back)
+            is_meant = self._opening.is_close_meant(caller)
             if is_meant is None:
                 raise OSError(self._upload.complaint("may have been dropped, not closed"))
             if not is_meant:
@@ -80,11 +81,29 @@ class Writer(PlasmidFile):
         if closers.failing_withs() > self._failing_withs:
             return self._fail(sys.exception())
         if (error := self._new_exception()) is None:
-            super().close()
-            return self.commit() if self.autocommit else self._upload.settle()
+            # PyArrow's destructors hide the exception of a native call that has failed.
+            may_fail = caller and self._opening.is_by_arrow and self._opening.is_passed_on(caller)
+            if not (caller and may_fail and steps.call_after(caller, self._end_native_call)):
+                self._finish()
+            return
         self.discard()
         why = f"was closed while {type(error).__name__} was being handled"
         raise OSError(f"{self._upload.complaint(why)}. If it is whole, close it after the handler")
+
+    def _finish(self) -> None:
+        super().close()
+        return self.commit() if self.autocommit else self._upload.settle()
+
+    def _end_native_call(self, error: BaseException | None, may_raise: bool) -> None:
+        if self.closed:
+            return
+        if error is not None:
+            self._fail(error)
+        elif may_raise or not self.autocommit:
+            self._finish()
+        else:
+            super().close()
+            self._upload.end_unclosed(is_whole=True, is_failing=False)
 
     def __exit__(self, kind: object, error: BaseException | None, traceback: object) -> None:
         if error is None:  # An ExitStack's close() says so too, whatever has happened.

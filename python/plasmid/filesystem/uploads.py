@@ -2,11 +2,13 @@
 
 import itertools
 import os
+import threading
 import warnings
 from collections.abc import Callable
 
 from plasmid import Job, _native
 from plasmid.errors import escaped
+from plasmid.filesystem import closers, steps
 
 Place = tuple[Job, str]
 
@@ -24,6 +26,7 @@ class Upload:
         self.place, self._path, self._save = place, escaped(path), save
         self._number, self._process = next(_numbers), os.getpid()
         self.parts: list[bytes] | None = []
+        self._task_thread: int | None = None  # The pool's task that dropped it is running there.
         self._complaint = self.complaint("was never closed")
         forget_dropped(place)
         _unfinished.setdefault(place, set()).add(self)
@@ -64,8 +67,20 @@ class Upload:
         if is_failing:
             self.settle()
         elif self in _unfinished.get(self.place, ()):
+            # The collector may come for a file during any later task.
+            runner = None if closers.is_collecting() else steps.task_runner()
+            if runner and steps.call_after(runner, self._end_task):
+                self._task_thread = threading.get_ident()
             _dropped.add(self)
         warnings.warn(self._complaint, RuntimeWarning, stacklevel=1)
+
+    def _end_task(self, error: BaseException | None, may_raise: bool) -> None:
+        """No pool looks at its worker's exit status, so the task itself must fail."""
+        if error is not None:
+            self.settle()
+        elif may_raise:
+            _raise_for({it for it in _dropped.copy() if it._task_thread == threading.get_ident()})
+        self._task_thread = None
 
 
 def note_saved(place: Place) -> None:
@@ -81,7 +96,11 @@ def forget_dropped(place: Place) -> None:
 
 def raise_for_dropped() -> None:
     """Once for each. It is no OSError, which libraries take for an absent file."""
-    if dropped := _dropped.copy():
+    _raise_for({it for it in _dropped.copy() if it._task_thread in (None, threading.get_ident())})
+
+
+def _raise_for(dropped: set[Upload]) -> None:
+    if dropped:
         for upload in dropped:
             upload.settle()
         complaints = "; ".join(sorted(upload._complaint for upload in dropped))

@@ -314,7 +314,6 @@ def test_a_file_that_is_kept_in_a_list_is_not_saved_when_its_function_returns(fs
         fs.ls("cohort")
 
 
-@pytest.mark.xfail(reason="journal/bugs/fsspec-unclosed-file-in-a-pool.md")
 def test_a_pools_task_that_leaves_its_file_to_the_collector_saves_it_or_fails(fs, start_worker):
     script = f"""
         import concurrent.futures, fsspec
@@ -327,7 +326,6 @@ def test_a_pools_task_that_leaves_its_file_to_the_collector_saves_it_or_fails(fs
     assert start_worker(script).wait() != 0 or fs.exists(KEY)
 
 
-@pytest.mark.xfail(reason="journal/bugs/fsspec-unclosed-file-in-a-pool.md")
 def test_a_native_call_that_fails_saves_no_compressed_stream(fs):
     table = pa.table({"text": pa.array([b"A", b"\xff"])})
     options = pa.csv.WriteOptions(batch_size=1)
