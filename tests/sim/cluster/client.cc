@@ -124,10 +124,10 @@ std::vector<Object*> Client::write(std::vector<Ref> refs, Outcomes offsets) {
   return written;
 }
 
-// `copies` are still to be asked for.
+// `copies` are still to be asked for. `since` is when the call began, if not now.
 Client::Pending Client::expect_saved(const std::vector<Object*>& objects, std::uint64_t copies,
-                                     const OnSaved& on_saved) {
-  const auto on_outcomes = [=, this, began = run_.now()](Outcomes outcomes) {
+                                     const OnSaved& on_saved, std::optional<Time> since) {
+  const auto on_outcomes = [=, this, began = since.value_or(run_.now())](Outcomes outcomes) {
     std::vector<Object*> saved;
     std::vector<Object*> failed;
     std::vector<NewObject> passed_over;

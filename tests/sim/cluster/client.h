@@ -123,7 +123,7 @@ class Client final : public Process {
   void allocate(const std::vector<Ref>& refs, std::uint64_t copies, const OnSaved& on_saved);
   std::vector<Object*> write(std::vector<Ref> refs, std::span<const wire::Outcome> offsets);
   Pending expect_saved(const std::vector<Object*>& objects, std::uint64_t copies,
-                       const OnSaved& on_saved);
+                       const OnSaved& on_saved, std::optional<Time> since = {});
   void abandon(const std::vector<Object*>& objects);
   void on_streamed(const wire::In<wire::Streamed>& streamed, Pending pending);
   void gather(const std::vector<Object*>& objects, wire::Tag verify, Time began);

@@ -48,13 +48,13 @@ void Client::put_small(Ref ref, Saving saving, const OnSaved& on_put, const OnSa
   content.write_to(bytes);
   ref.checksum = content.checksum();
   Object& object = world_.catalog.add(ref, std::move(content));
-  const auto on_outcomes = [=, this, &object](std::span<const wire::Outcome> outcomes) {
+  const auto on_outcomes = [=, this, &object, began = run_.now()](Outcomes outcomes) {
     if (outcomes.empty()) {
       abandon({&object});
       return save({{ref.size, node_}}, saving, on_saved);
     }
     const bool is_over = outcomes.front().value == wire::Put::kHasAllCopies;
-    expect_saved({&object}, is_over ? 1 : saving.copies, on_put).on_outcomes(outcomes);
+    expect_saved({&object}, is_over ? 1 : saving.copies, on_put, began).on_outcomes(outcomes);
   };
   const auto on_cancelled = [this, &object] { abandon({&object}); };
   wire::append(outbox(), wire::Put{expect({on_outcomes, on_cancelled}), ref}, bytes);
