@@ -164,7 +164,7 @@ Now [a small catalog](catalog.md) records the members, the jobs and what they sa
 | [The folders of `src` follow the design, and the lint orders them](folders.md) | Stands |
 
 ### Runs and reviews
-The records link to their long lists of runs, in `runs/`. That directory also has [the runs behind the performance page](runs/performance.md), [the profiles of the bulk path](runs/link-profiles.md), [every bug found](runs/bugs-found.md), [the long runs for version 1.0](runs/soak.md), [those for version 1.1](runs/soak-1.1.md), [a sample for version 3.0](runs/soak-3.0.md), [the fuzzers for version 1.1](runs/fuzzers-1.1.md), [the promise check for version 1.1](runs/promise-check-1.1.md), [that for version 2.0](runs/promise-check-2.0.md), [that for version 3.0](runs/promise-check-3.0.md), [what is only suspected](runs/leads-1.1.md), [an attempt on namesakes](runs/namesakes-2.0.md), [the reproducers for version 2.0](runs/reproducers-2.0.md), [the promises of jobs and members](runs/promises-of-2.0.md), [those of the catalog](runs/promises-of-3.0.md), [an independent test of version 3.0](runs/independent-test-3.0.md), [its review of changed tests](runs/changed-tests-3.0.md), [a second reading of those and of later ones](runs/second-reading-3.0.md), [a review of Noise](runs/review-of-noise.md), [a test of keys and shuffles](runs/independent-test-of-keys.md), [one of the release](runs/independent-test-of-the-release.md), [jobs in the simulator](runs/jobs-in-the-simulator.md), [the main job under faults](runs/main-job-under-faults.md), and the findings of the reviews of [the code](runs/code-review.md), of [a second reading](runs/second-reading.md), of [a cold reading of version 2.0](runs/cold-review-2.0.md) and of [its security](runs/security-review.md), and of [a trial by a new user](runs/new-user.md).
+The records link to their long lists of runs, in `runs/`. That directory also has [the runs behind the performance page](runs/performance.md), [the profiles of the bulk path](runs/link-profiles.md), [every bug found](runs/bugs-found.md), [the long runs for version 1.0](runs/soak.md), [those for version 1.1](runs/soak-1.1.md), [a sample for version 3.0](runs/soak-3.0.md), [the fuzzers for version 1.1](runs/fuzzers-1.1.md), [the promise check for version 1.1](runs/promise-check-1.1.md), [that for version 2.0](runs/promise-check-2.0.md), [that for version 3.0](runs/promise-check-3.0.md), [what is only suspected](runs/leads-1.1.md), [an attempt on namesakes](runs/namesakes-2.0.md), [the reproducers for version 2.0](runs/reproducers-2.0.md), [the promises of jobs and members](runs/promises-of-2.0.md), [those of the catalog](runs/promises-of-3.0.md), [an independent test of version 3.0](runs/independent-test-3.0.md), [its review of changed tests](runs/changed-tests-3.0.md), [a second reading of those and of later ones](runs/second-reading-3.0.md), [a review of Noise](runs/review-of-noise.md), [a test of keys and shuffles](runs/independent-test-of-keys.md), [one of the release](runs/independent-test-of-the-release.md), [the cost of the fixes in version 3.1](runs/cost-of-3.1.md), [what is only suspected there](runs/leads-3.1.md), [jobs in the simulator](runs/jobs-in-the-simulator.md), [the main job under faults](runs/main-job-under-faults.md), and the findings of the reviews of [the code](runs/code-review.md), of [a second reading](runs/second-reading.md), of [a cold reading of version 2.0](runs/cold-review-2.0.md) and of [its security](runs/security-review.md), and of [a trial by a new user](runs/new-user.md).
 
 ## Terms
 The **main job** broadcasts an index while it scatters and gathers small arguments. A **cold** run includes the index, and a **warm** one does not. The **wire limit** is the time that the busiest link needs for its bytes,

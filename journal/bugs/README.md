@@ -72,6 +72,7 @@ with which an independent review first showed the bug. The [known issues](../../
 - [A retry on another node was refused, only for its snapshot's path](commands-retry-differed-by-its-snapshots-path.md)
 - [A stored file's name ran as shell code](commands-stored-name-ran-as-shell-code.md)
 - [A command that read the master copy itself was not always checked](datasets-master-in-use-was-not-checked.md)
+- [An overloaded node reports a node that it cannot dial after 1.24 T](detector-rationed-ping-forgets-a-failed-dial.md)
 - [A drain waited for each silent worker in turn](drains-asked-silent-workers-in-turn.md)
 - [A drain of a stopping node trusted a roll call from before it began](drains-by-hand-trusted-an-earlier-roll-call.md)
 - [A node that left with notice left its job in doubt for good](drains-notice-left-a-doubt.md)

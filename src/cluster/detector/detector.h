@@ -297,6 +297,7 @@ class Detector {
   bool presumes_alive(const Record& record) const;
   bool is_in_doubt(const Record& record) const;
   bool is_covered(const Record& record) const;
+  static bool is_dial_unanswered(const Node& node);
   void count_failed_dial(Record& record) const;
   void look_at_path(Node& node);
   void keep_alive(Record& record, bool is_wanted);

@@ -50,10 +50,14 @@ bool Detector::is_covered(const Record& record) const {
   return is_watched_there && is_node_probed && !is_in_doubt(record);
 }
 
+bool Detector::is_dial_unanswered(const Node& node) {
+  return node.dialed > std::max(node.connected_at.front(), node.answered_at);
+}
+
 // The dial was a question too, so the silence counts from its start.
 void Detector::count_failed_dial(Record& record) const {
   const Node& node = record.node;
-  if (node.dialed <= std::max(node.connected_at.front(), node.answered_at)) return;
+  if (!is_dial_unanswered(node)) return;
   const Ticks due = std::min(context_.tick_at(node.dialed) + kProbeAfter, record.due);
   const Ticks taken_back = std::min(record.put_off_for, record.due - due);
   record.due -= taken_back;
@@ -103,11 +107,13 @@ bool Detector::put_off_probe(Record& record) const {
   return true;
 }
 
-// Neither the view nor TCP shows a proxy that swallows a connection's bytes.
+// Neither the view nor TCP shows a proxy that swallows a connection's bytes. A party that is being
+// dialed is left out: no ping could leave, and count_failed_dial() needs the time put off.
 void Detector::probe_longest_presumed() {
   std::vector<Record*> presumed;
   for (Record& record : watched_) {
-    if (record.put_off_for >= kProbeAfterPresumed && !record.is_pinged())
+    if (record.put_off_for >= kProbeAfterPresumed && !record.is_pinged() &&
+        !is_dial_unanswered(record.node))
       presumed.push_back(&record);
   }
   std::ranges::sort(presumed, std::greater(), &Record::put_off_for);
