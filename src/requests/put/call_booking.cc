@@ -226,7 +226,12 @@ void CallBooking::tell_plan_to(OwnerId owner, bool is_forwarded) {
                             whole_.call};
   for (const auto& [maker, legs] : by_maker) {
     told_of_plan_.emplace_back(maker, plan);
-    for_each_part(legs, wire::kMostItems, [&](auto part) { peers.send(maker, plan, part); });
+    if (is_forwarded && maker == kSelf) {
+      // The batch that is being sealed is routed before a message to this node would arrive.
+      caller_.on_own_plan({plan, legs});
+    } else {
+      for_each_part(legs, wire::kMostItems, [&](auto part) { peers.send(maker, plan, part); });
+    }
   }
 }
 

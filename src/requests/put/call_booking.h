@@ -23,6 +23,8 @@ class CallBooking {
     virtual void on_refused(const Error& error, bool is_victim) = 0;
     // The call has begun, and its further copies turn out to have no room booked.
     virtual void on_lost() = 0;
+    // Where this node is to forward the objects whose home it is.
+    virtual void on_own_plan(const wire::In<wire::CopyPlan>& plan) = 0;
 
    protected:
     ~Caller() = default;

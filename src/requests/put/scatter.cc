@@ -115,6 +115,10 @@ bool Scatter::has_lost_a_home() {
   return false;
 }
 
+void Scatter::on_own_plan(const wire::In<wire::CopyPlan>& plan) {
+  worker_.tools().jobs->forwarder().on_plan(kSelf, plan);
+}
+
 void Scatter::on_stored_at(PeerId home, const ObjectId& object) {
   Home& state = holding_[home];
   if (!state.life) state.life = transfer_.peers().incarnation(home);

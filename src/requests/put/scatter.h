@@ -61,6 +61,7 @@ class Scatter final : public Request,
   void on_begun() override;
   void on_refused(const Error& error, bool is_victim) override;
   void on_lost() override;
+  void on_own_plan(const wire::In<wire::CopyPlan>& plan) override;
   bool waits_for_booking() const { return booking_ && !booking_->has_begun(); }
   void admit(Drafts& drafts);
   void refuse(Drafts& drafts);

@@ -42,10 +42,11 @@ class Forwarding : public testing::Test {
     throw std::runtime_error("no reply");
   }
 
-  Ref seal(int home, std::uint64_t size = kKiB) {
+  Ref seal(int home, std::uint64_t size = kKiB, wire::Tag scatter = 0) {
     say(wire::AskShare{++tag_, job_, 0, 1});
     const auto numbers = await<wire::ShareNumbers>();
-    say(wire::Allocate{++tag_, 0, home != kFounder ? 1U : 0U}, Items<wire::Allocate>{size});
+    say(wire::Allocate{++tag_, 0, home != kFounder ? 1U : 0U, scatter},
+        Items<wire::Allocate>{size});
     await<wire::Done>();
     const Ref ref{{numbers.share, numbers.first},
                   size,
@@ -423,6 +424,21 @@ TEST_F(Forwarding, AHomeFollowsItsFoundersPlanUntilThatEnds) {
   peers.send(peers.id_of(node(kHome)), plan, {});
   EXPECT_EQ(finish(seal(kHome)), usual);
   EXPECT_EQ(sent(wire::Commit::kKind), 0U);
+}
+
+TEST_F(Forwarding, AFounderFollowsItsOwnPlanFromTheFirstBatch) {
+  begin(3);
+  const int usual = finish(seal(kFounder));
+  const wire::Tag scatter = ++tag_;
+  say(wire::Scatter{.tag = scatter,
+                    .booking = wire::Scatter::Booking::kAlways,
+                    .copies = 2,
+                    .job = job_,
+                    .largest = kKiB},
+      Items<wire::Scatter>{{node(kFounder), {}, kMiB}, {node(usual), {}, 15 * kMiB}});
+  const std::size_t offers = sent(wire::Offer::kKind);
+  EXPECT_EQ(finish(seal(kFounder, kKiB, scatter)), usual == 1 ? 2 : 1);
+  EXPECT_EQ(sent(wire::Offer::kKind) - offers, 1U);
 }
 
 TEST_F(Forwarding, AMemberThatHasAnsweredACloserConfirmsNoMoreUntilTheNextTerm) {
