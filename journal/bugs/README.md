@@ -116,6 +116,7 @@ with which an independent review first showed the bug. The [known issues](../../
 - [Gets of ranges held part of their room, and waited for the rest](ranges-calls-deadlocked-over-room.md)
 - [A range gave another object's bytes, or a flipped bit, with no error](ranges-checksum-not-tied-to-the-ref.md)
 - [A byte order mark hid the AWS credentials](s3-byte-order-mark-hid-credentials.md)
+- [A cancelled upload can leave its claim, which blocks the key](s3-cancelled-upload-left-its-claim.md)
 - [An answer to HEAD made an empty file](s3-head-made-an-empty-file.md)
 - [One hung connection to S3 held up every node's snapshot](s3-hung-connection-held-every-node.md)
 - [A key's file could not be uploaded under a slash](s3-key-had-no-name-under-a-slash.md)

@@ -23,6 +23,7 @@ constexpr std::int64_t kSecondNs = 1'000'000'000;
 constexpr const char* kHttpTime = "%a, %d %b %Y %H:%M:%S";
 constexpr Duration kFirstPause = std::chrono::milliseconds(100);
 constexpr Duration kLongestPause = std::chrono::seconds(20);
+constexpr Duration kGraceOfEmptyWrite = std::chrono::seconds(5);
 
 // A success that makes no sense has been cut off, or has failed after its status was sent.
 bool may_pass(const Response& response) {
@@ -113,9 +114,15 @@ Response Bucket::attempt(const std::string& key, const Query& query, Request req
   std::ranges::move(sign(target, settings, std::time(nullptr), request.signed_headers),
                     std::back_inserter(request.headers));
   // A write that is cut off may yet take effect, after it has been undone. So only the caller's own
-  // wish ends one, and not another's failure.
+  // wish ends one, and not another's failure. An empty one, such as a claim, is whole as soon as it
+  // is sent, so its answer is awaited for a while even then.
   const bool is_write = request.method == "PUT" || request.method == "POST";
-  request.goes_on = [this, is_write] { return is_write ? step_(0).has_value() : goes_on(); };
+  const Duration grace = request.size == 0 ? kGraceOfEmptyWrite : Duration();
+  request.goes_on = [this, is_write, grace, until = std::optional<Time>()]() mutable {
+    if (!is_write) return goes_on();
+    if (!until && !step_(0)) until = os::now() + grace;
+    return !until || os::now() < *until;
+  };
   Response response = connection->send(request);
 
   lock.lock();

@@ -5,6 +5,7 @@ import re
 import signal
 import subprocess
 import sys
+import time
 from functools import partial
 from pathlib import Path
 
@@ -342,6 +343,22 @@ def test_a_signal_ends_a_stalled_transfer_and_leaves_nothing(bucket, here, way):
         transfer.terminate()
         assert transfer.wait() == -signal.SIGTERM
     assert bucket.contents() == before and datasets.ls(here) == []
+
+
+@pytest.mark.soak
+def test_a_cancelled_upload_withdraws_a_claim_that_the_server_is_slow_to_write(
+    bucket, here, scratch
+):
+    name = datasets.put(here, write_tree(scratch / "tree", {"a": b"1", "b": b"2"}))
+    bucket.fail("PUT plasmid-upload held 1")
+    with running(*bucket.words("get", name, "-o", "s3://lab/b"), env=bucket.environment) as upload:
+        wait_until(lambda: any(it.startswith("PUT") for it in bucket.requests()), "it claims")
+        upload.terminate()
+        time.sleep(2)  # It looks for signals once a second.
+        (bucket.home / "go-on").touch()
+        assert upload.wait() == -signal.SIGTERM
+    time.sleep(0.5)  # For a write that nobody awaited.
+    assert bucket.contents() == {}
 
 
 @pytest.mark.parametrize("variable", ["AWS_PROFILE", "AWS_DEFAULT_PROFILE"])
