@@ -44,3 +44,9 @@ These were seen by independent testers (models), or are suspected from reading. 
 - Seeds in which a scatter passes over a sound home, such as 17000001186, or a push is refused by a stopping node, such as 17000000593, are not traced. Nor is a late error in 17000921115 at 831657b4.
 - Seed 9000000371 failed at one commit, with a node that was slowed 14 times. Other changes have moved it.
 - Seed 17000921350 at 831657b4 is traced, and is no bug. The object that came early had been put on the destination by a key's repeated put, which promise 5a allows and the check does not know of.
+
+## The checks
+- The planted bug `slice-of-a-damaged-block-is-vouched-for` is caught by none of 1,000 seeds, so `tools/plant_bugs.py` fails. At 831657b4 one seed caught it, and three are required. `stalled-peer-holds-the-window` now takes about 4,700 seeds, where it took 700.
+- The simulator excuses refused puts for as long as a node says that it is in its last step, and does not bound that step.
+- The reports of a job's use, which only 3.0's processes need, have no test. A trial beside 831657b4 showed that they work.
+- `test_a_worker_that_keeps_writing_leaves_no_doubt` depends on a last step of 0.5 s, and `test_a_key_that_is_saved_again_is_in_both_racks` on no hedge making a third copy. Neither has failed.

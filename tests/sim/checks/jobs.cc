@@ -118,7 +118,6 @@ bool JobChecks::must_be_known(const JobRecord& job) {
 void JobChecks::judge_refusal(const JobRecord* job, ErrorCode code, NodeId node, Time start) {
   if (code == ErrorCode::kStoreFull && outages_.was_short_of_heap(node, start)) return;
   if (code == ErrorCode::kNodeUnreachable && lacked_catalog(node, start)) return;
-  if (code == ErrorCode::kNodeUnreachable && primaries_.is_in_last_step(node)) return;
   if (code == ErrorCode::kJobEnded && job != nullptr && job->id != kStandingJob &&
       !must_be_known(*job))
     return;

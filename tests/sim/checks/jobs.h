@@ -33,8 +33,8 @@ class JobChecks {
   void judge_put(const Object& object, NodeId node, Time start);
   void judge_mend(const Object& object, std::uint64_t copies, const Failure& failure, NodeId node,
                   Time start);
-  // `job` is the one that the call needed to be living, if any.
   bool is_in_last_step(NodeId node) const;
+  // `job` is the one that the call needed to be living, if any.
   void judge_refusal(const JobRecord* job, ErrorCode code, NodeId node, Time start);
   // These are in listings.cc.
   struct Listing {

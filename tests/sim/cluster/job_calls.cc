@@ -13,7 +13,11 @@ wire::Tag JobCalls::await(const JobRecord* job, std::function<void(const wire::I
     if (!rejected) return on_answer(reply.as<M>().value());
     const auto code = static_cast<ErrorCode>(rejected->code);
     if (code == ErrorCode::kInvalidArgument && may_be_invalid) return;
-    if (code != ErrorCode::kNodeUnreachable || !world_.views.was_unjoined(client_.node(), start))
+    // A stopping node refuses new puts in its last step, and no other call.
+    const bool is_late_put =
+        std::is_same_v<M, wire::ShareNumbers> && world_.jobs.is_in_last_step(client_.node());
+    const bool may_be_unreachable = is_late_put || world_.views.was_unjoined(client_.node(), start);
+    if (code != ErrorCode::kNodeUnreachable || !may_be_unreachable)
       world_.jobs.judge_refusal(job, code, client_.node(), start);
   };
   return tags_.emplace_back(client_.expect({.on_any_reply = on_reply}));
