@@ -157,6 +157,7 @@ with which an independent review first showed the bug. The [known issues](../../
 - [A detached scatter that resorted to its own node did not wait for room](store-detached-scatter-did-not-wait-at-its-own-node.md)
 - [A scatter's first copies missed their booked room, and left a node none to read in](store-first-batch-missed-its-own-plan.md)
 - [Freeing an adopted object evicted its spilled original, which was the last copy](store-free-of-an-adopter-evicted-a-last-copy.md)
+- [A stream raises `StoreFull` while other streams fill the heap by reading ahead](streams-refused-while-others-read-ahead.md)
 - [A task could still compute with a ref in place of its value](tasks-guard-let-refs-pass-for-values.md)
 - [A split task returned a result that was already lost](tasks-split-task-returned-a-lost-result.md)
 - [With the only other rack lost, a scatter never passed over its homes](transfer-no-bystander-beside-a-lost-rack.md)

@@ -212,6 +212,7 @@ struct Stream::State {
   // A wire::Verify, so that neither a later part nor a damaged copy starts a new timeout.
   std::optional<Call> watch;
   bool is_in_parts = false;
+  std::optional<HeapWait> heap_wait;  // Since the node first refused the part.
   std::unique_ptr<StreamCall> call;
   std::size_t end = 0;       // Of the part of `refs` that `call` names.
   std::size_t received = 0;  // Objects that `call` has let go of, as views or as failures.
@@ -247,9 +248,20 @@ Result<> Stream::State::receive(Deadline& deadline) {
     ask_for_part(kRefsInPart);
     return {};
   }
+  if (!items && watch && call->is_rejected_for_now()) {
+    // Other streams may have filled the heap by reading ahead.
+    if (!heap_wait) heap_wait.emplace(os::now());
+    if (heap_wait->may_go_on(*session, *call, *watch)) {
+      if (Result<> paused = heap_wait->pause(*session, deadline); !paused) return paused;
+      if (watch->is_settled()) start_watch();
+      ask_for_part(kRefsInPart);
+      return {};
+    }
+  }
   if (!items && call->tag() == 0)
     end = received;  // It was never sent, so the next step asks again.
   if (!items) return fail(items.error());
+  heap_wait.reset();
   take(*items);
   return {};
 }

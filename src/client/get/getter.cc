@@ -48,7 +48,7 @@ Getter::Getter(std::shared_ptr<Session> session, std::span<const Ref> refs, bool
       purpose_(purpose),
       watch_(watch),
       watch_tag_(watch != nullptr ? watch->tag() : 0),
-      began_(watch != nullptr ? os::now() : kNever),
+      heap_wait_(watch != nullptr ? os::now() : kNever),
       places_(refs.size()),
       is_vouched_for_(refs.size()) {
   pinned_.resize(refs.size());
@@ -74,7 +74,7 @@ void Getter::ask() {
     watch_->mark_unhurried();
     watch_->send(wire::Verify{}, one_of_each_kind(refs_));
     watch_tag_ = watch_->tag();
-    began_ = std::min(began_, os::now());
+    heap_wait_.begin();
   }
   ++tries_;
   Call& call = get_.emplace(*session_);
@@ -91,25 +91,32 @@ void Getter::ask() {
   call.send(get, again);
 }
 
-// The node has no heap even for the call's refs, so the call waits here. Meanwhile the node watches
-// only its homes and owners, or nothing, so a longer wait could make its errors late.
-bool Getter::may_wait_for_heap() const {
-  return watch_ != nullptr && get_ && get_->is_rejected_for_now() &&
-         os::now() < began_ + (session_->timeout() / (watch_->is_settled() ? 20 : 2));
+bool HeapWait::may_go_on(const Session& session, const Call& refused, const Call& watch) const {
+  return refused.is_rejected_for_now() &&
+         os::now() < began_ + (session.timeout() / (watch.is_settled() ? 20 : 2));
 }
 
 // An event loop is told to call again at once, as it is between the steps of hashing.
-Result<> Getter::ask_again_later(Deadline& deadline) {
+Result<> HeapWait::pause(const Session& session, Deadline& deadline) {
   if (retry_at_ == kNever) retry_at_ = os::now() + kLeastPause + ((os::now() - began_) / 8);
   while (os::now() < retry_at_) {
     if (const std::optional<ErrorCode> ended = deadline.check()) {
       if (deadline.ready()) deadline.ready()();
-      return fail(gave_up(*ended, session_->node()));
+      return fail(gave_up(*ended, session.node()));
     }
     deadline.before_sleeping();
     os::sleep_until(std::min(retry_at_, deadline.wake_at()));
   }
   retry_at_ = kNever;
+  return {};
+}
+
+bool Getter::may_wait_for_heap() const {
+  return watch_ != nullptr && get_ && heap_wait_.may_go_on(*session_, *get_, *watch_);
+}
+
+Result<> Getter::ask_again_later(Deadline& deadline) {
+  if (Result<> paused = heap_wait_.pause(*session_, deadline); !paused) return paused;
   --tries_;
   if (watch_ != nullptr && watch_->is_settled()) watch_tag_ = 0;  // It was refused too.
   ask();

@@ -46,6 +46,23 @@ std::vector<Ref> one_of_each_kind(std::span<const Ref> refs);
 Pinned take_pin(const std::shared_ptr<Session>& session, const Ref& ref,
                 const wire::Outcome& outcome);
 
+// A call whose refs the node has no heap for waits in the worker. Meanwhile the node watches only
+// its homes and owners, or nothing, so a long wait could make its errors late.
+class HeapWait {
+ public:
+  explicit HeapWait(Time began) : began_(began) {}
+  // Unless it has begun.
+  void begin() { began_ = std::min(began_, os::now()); }
+  // `watch` is the call's wire::Verify.
+  bool may_go_on(const Session& session, const Call& refused, const Call& watch) const;
+  // Until it is time to ask again.
+  Result<> pause(const Session& session, Deadline& deadline);
+
+ private:
+  Time began_;
+  Time retry_at_ = kNever;
+};
+
 // One get of any number of objects, which can be waited for in several steps. Its refs must outlive
 // it.
 class Getter {
@@ -83,8 +100,7 @@ class Getter {
   wire::Tag watch_tag_ = 0;    // Of `watch_`, or of a stream's.
   std::optional<Call> get_;    // While it is unanswered.
   std::optional<Call> check_;  // A wire::Check of the object that is next.
-  Time began_ = kNever;        // When `watch_` was first sent.
-  Time retry_at_ = kNever;     // After a refusal for want of heap.
+  HeapWait heap_wait_{kNever};
   std::unique_ptr<SpilledCopy> spilled_;
   bool asks_again_ = false;  // Something has changed since `get_` was refused.
   std::vector<Pinned> pinned_;

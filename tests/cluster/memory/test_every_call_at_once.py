@@ -3,6 +3,7 @@
 import asyncio
 import functools
 import threading
+import time
 
 import pytest
 from test_heap_limits import confine  # noqa: F401
@@ -64,6 +65,23 @@ def test_a_node_outlasts_every_call_from_all_workers_at_once(confine, writer):  
     for name, call in calls_on(job, refs, own_refs, keys, shuffle).items():
         assert all(in_parallel(*(functools.partial(make, call, each) for each in workers))), name
         assert cluster.nodes[0].running, name
+
+
+@pytest.mark.soak
+def test_a_stream_waits_for_the_heap_that_others_have_read_ahead_into(confine):  # noqa: F811
+    cluster = confine(40 * MIB, nodes=2, timeout=PATIENCE_SECONDS, full_timeout=PATIENCE_SECONDS)
+    store = cluster.connect(1)
+    refs = store.put_many([b"xyz"] * 1000, job=store.job("j", copies=1))
+
+    def read(number: int, worker) -> int:
+        time.sleep(number * 0.003)
+        stream = worker.stream(refs)
+        next(stream)
+        time.sleep(0.7)  # Its objects are read ahead meanwhile.
+        return 1 + sum(1 for _ in stream)
+
+    readers = [functools.partial(read, number, cluster.connect(0)) for number in range(200)]
+    assert in_parallel(*readers) == [len(refs)] * len(readers)
 
 
 def test_a_node_outlasts_one_worker_with_hundreds_of_listings(confine):  # noqa: F811
