@@ -104,6 +104,7 @@ with which an independent review first showed the bug. The [known issues](../../
 - [A repeated put confirmed further copies, which then became cache](keys-repeated-put-gave-up-its-further-copies.md)
 - [A handle from `lost` called a living object lost, and failed other reads](lists-handle-of-a-lost-object-was-read.md)
 - [`refs` listed objects that their call then took back](lists-showed-what-a-call-took-back.md)
+- [`locations` tells the user to remove a sound node](locations-blamed-a-sound-heir.md)
 - [A displaced node exited with the only copies](members-displaced-node-left-with-last-copies.md)
 - [`nodes()` gave a dead node's last list for ever](members-list-outlived-its-node.md)
 - [`plasmid remove` left the job of a driver that had died with the machine](members-removal-left-a-dead-drivers-job.md)

@@ -50,3 +50,4 @@ These were seen by independent testers (models), or are suspected from reading. 
 - The simulator excuses refused puts for as long as a node says that it is in its last step, and does not bound that step.
 - The reports of a job's use, which only 3.0's processes need, have no test. A trial beside 831657b4 showed that they work.
 - `test_a_worker_that_keeps_writing_leaves_no_doubt` depends on a last step of 0.5 s, and `test_a_key_that_is_saved_again_is_in_both_racks` on no hedge making a third copy. Neither has failed.
+- `test_their_holder_is_idle` failed once: a push was refused on a heap that the test had filled, as docs/memory.md allows. Its setup now repeats such a push. That the reports of the push before took the room is a guess, and whether 831657b4 does the same is not known.

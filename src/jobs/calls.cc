@@ -344,8 +344,18 @@ void LocateCall::answer(std::uint64_t answered, std::span<const wire::Whereabout
     if (item.index < lacking.size()) lacking[item.index] -= item.is_freed() ? UINT8_MAX : 1;
   }
   wire::Holders holders{tag_, answered};
+  // A sound heir is not to blame if it has had no time to answer since the writer fell silent.
+  const auto to_blame = [&](const Address& node) {
+    const Detector& detector = cluster_.tools.transfer.detector();
+    const bool is_sound = detector.overdue(cluster_.peers.id_of(node)) <= kBriefly;
+    const membership::Member* writer = cluster_.roster.view().find(share_.node);
+    const bool is_writer_down =
+        writer != nullptr &&
+        (writer->is_absent() ? writer->state() == membership::State::kDown : writer->is_suspect());
+    return is_sound && is_writer_down && !cluster_.roster.is_absent(node) ? share_.node : node;
+  };
   const auto give_up_on = [&](const Address& node) {
-    holders.for_the_rest = {ErrorCode::kNodeUnreachable, Cause::kUnlisted, node};
+    holders.for_the_rest = {ErrorCode::kNodeUnreachable, Cause::kUnlisted, to_blame(node)};
   };
   std::map<bool, std::optional<Address>> missing_by_any;
   for (std::size_t index = 0; index < lacking.size(); ++index) {
@@ -360,7 +370,8 @@ void LocateCall::answer(std::uint64_t answered, std::span<const wire::Whereabout
     if (is_down && age_ < kAskAfter && !had_gap_) return;
     if (!is_down && age_ + 1 < kGiveUpAfter) return has_asked_members_ ? void() : ask_members();
     if (!is_down) give_up_on(*missing);
-    items.push_back({static_cast<std::uint16_t>(index | wire::Whereabouts::kMissing), *missing});
+    items.push_back(
+        {static_cast<std::uint16_t>(index | wire::Whereabouts::kMissing), to_blame(*missing)});
   }
   if (age_ >= kGiveUpAfter)
     give_up_on(cluster_.peers.address(cluster_.shares.steward_of(share_.owner)));

@@ -1,10 +1,12 @@
 """Pushes of detached objects whose owner has no heap to record more copies."""
 
 import time
+from functools import partial
 from pathlib import Path
 
 from test_heap_limits import confine, fill  # noqa: F401
 
+import plasmid
 from support import MIB, measures_memory, wait_until
 
 # ruff: noqa: F811
@@ -40,9 +42,17 @@ def test_their_holder_is_idle(confine):
     cluster = confine(16 * MIB, store=16 * MIB, nodes=5, timeout=2)
     store = cluster.connect()
     refs = fill(store, detached=True)
+
+    def is_pushed(some: list, name: str) -> bool:
+        try:
+            store.push(some, name).wait()
+        except plasmid.StoreFull:  # The reports of the push before may still take the heap's rest.
+            return False
+        return True
+
     for name in cluster.names[1:]:
         for first in range(0, len(refs), 3000):
-            store.push(refs[first : first + 3000], name).wait()
+            wait_until(partial(is_pushed, refs[first : first + 3000], name), "they are pushed")
     assert cluster.names[4] not in store.locations(refs[0])
 
     def nanoseconds_run() -> int:
